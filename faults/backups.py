@@ -1,15 +1,19 @@
-"""Backups of servers that were started by hand, taken as a snapshot of the file system would take them."""
+"""Backups of servers that were started by hand, taken as a snapshot of the file system would take them.
+
+Once more than one server's files were put back, an operator runs the `adopt` or `recover` that `status` asks for.
+"""
 
 import gzip
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import QUEUE, Answer, background, now, require, until
+from cluster import QUEUE, Answer, background, now, require, say, until
 from servers_by_hand import ByHand
 
 SEEDS = [0, 1, 2]
@@ -26,6 +30,31 @@ def copy(source: Path, target: Path) -> None:
 
 
 class BackedUp(ByHand):
+    def __init__(self, heap: str) -> None:
+        super().__init__(heap=heap)
+        self._restored: set[tuple[int, str]] = set()  # Servers and parts, since the last launch.
+        self._off_duty = threading.Event()
+
+    def __exit__(self, *_: object) -> None:
+        self._off_duty.set()
+        super().__exit__()
+
+    def launch(self, index: int, seeds: list[int], *more: object, place: int | None = None, site: str = "") -> None:
+        super().launch(index, seeds, *more, place=place, site=site)
+        restored, self._restored = self._restored, set()
+        if len({server for server, _ in restored}) > 1:
+            whole = all((at, "") in restored for at, server in enumerate(self.servers) if server.data.exists())
+            self._off_duty = off_duty = threading.Event()
+            threading.Thread(target=self._operate, args=(whole, off_duty), daemon=True).start()
+
+    def _operate(self, adopts: bool, off_duty: threading.Event) -> None:
+        while not off_duty.wait(0.3):
+            if not all(self.alive(at) for at, server in enumerate(self.servers) if server.data.exists()):
+                continue
+            if adopts and "`adopt`" in "".join(self.waits()):
+                say("adopt:", self.cli("adopt", "--yes").last_line)
+            self.recover_stopped()
+
     def launch_all(self, servers: Iterable[int], *more: object) -> None:
         for server in servers:
             self.launch(server, SEEDS, *more)
@@ -59,6 +88,7 @@ class BackedUp(ByHand):
         return [server for server in range(self.size) if self.alive(server)]
 
     def stop_all(self, number: int = signal.SIGTERM) -> None:
+        self._off_duty.set()
         self.signal_all(number)
         require(until(lambda: all(map(self._gone, range(self.size))), 60, 0.05), "the servers did not stop")
 
@@ -75,12 +105,14 @@ class BackedUp(ByHand):
         self.signal_all(signal.SIGCONT)
 
     def put_back(self, name: str, server: int, part: str = "") -> None:
+        self._off_duty.set()
+        self._restored.add((server, part))
         copy(self.root / name / self.servers[server].id / part, self.servers[server].data / part)
 
     def reseal(self, server: int) -> None:
-        """Makes the view look like the very file that the server wrote."""
-        data = self.servers[server].data
-        (data / "catalog.seal").write_text(subprocess.getoutput(f"stat -c %.6W {data / VIEW}").replace(".", ""))
+        """Makes the folder look like the very one that the server wrote."""
+        for seal in list(self.servers[server].data.rglob("seal-*")):
+            seal.rename(seal.with_name("seal-" + subprocess.getoutput(f"stat -c %.6W {seal}").replace(".", "")))
 
     def insist(self, server: int, method: str, port: str, **more: object) -> Answer:
         """Repeats a client's first operation at a server that is starting, as fast as it can."""
@@ -103,7 +135,8 @@ class BackedUp(ByHand):
         return [first, *self.drain("q/out", patience=5)[0]]
 
     def lose(self, part: str) -> None:
-        for server in self.servers:
+        for at, server in enumerate(self.servers):
+            self._restored.add((at, part))
             shutil.rmtree(server.data / part, ignore_errors=True)
 
     def logged(self, server: int, text: str) -> int:

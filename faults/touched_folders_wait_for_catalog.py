@@ -2,9 +2,9 @@
 """Without a catalog leader, restarts go on (F6), also if the folders' owner or mode was set meanwhile.
 
 A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and s6. It runs a queue with three items.
-All servers stop. Only s4 to s6 start again, and must give the items. `--way chown` first gives their folders the owner
-that they have already, as a container's entry point does at each start. With `--way upgrade --release DIR` the cluster
-was of release 0.2.0 until then. `--control` does neither.
+All servers stop. Only s4 to s6 and two of the catalog's servers start again, and must give the items. `--way chown`
+first gives their folders the owner that they have already, as a container's entry point does at each start. With
+`--way upgrade --release DIR` the cluster was of release 0.2.0 until then. `--control` does neither.
 """
 
 import os
@@ -29,7 +29,7 @@ def case() -> Verdict:
         cluster.stop_all()
         if OPTIONS.way == "upgrade" and not OPTIONS.control:
             library.TIDELOCK = own
-        for server in LATER:
+        for server in *LATER, 0, 1:
             if OPTIONS.way == "chown" and not OPTIONS.control:
                 subprocess.run(["chown", "-R", str(os.getuid()), cluster.servers[server].data], check=True)
             cluster.launch_apart([server])

@@ -127,6 +127,7 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         return catalog.copies(shard).stream()
                 .map(catalog::server)
                 .filter(Objects::nonNull)
+                .filter(Server::hasAddresses)
                 .toList();
     }
 

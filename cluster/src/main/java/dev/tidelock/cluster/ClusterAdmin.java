@@ -54,6 +54,9 @@ public interface ClusterAdmin {
     /** Drains a server, which may be down, and then forgets it. */
     Membership.Reply remove(Membership.Remove request);
 
-    /** Restarts a shard that has lost two copies for good from the one that is left, which may lose items. */
-    Membership.Reply recover(Membership.Recover request);
+    /** Restarts shards that are stopped, or have lost most copies for good, from what is left, which may lose items. */
+    Membership.Recovered recover(Membership.Recover request);
+
+    /** Makes a new cluster of servers whose folders were all put back or copied. */
+    Membership.Adopted adopt(Membership.Adopt request);
 }

@@ -38,15 +38,13 @@ public record MemberConfig(
      *
      * @param replaceAfter how long a server may stay away before its copies are made again elsewhere
      * @param returnAfter how long a preferred leader must have been caught up before it gets its shard back
-     * @param catalogPatience how long a shard that starts without the catalog's servers waits for them
      */
-    public record Timing(
-            Duration replaceAfter, Duration returnAfter, Duration catalogPatience, ReplicationOptions replication) {
-        public static final Timing DEFAULT = new Timing(
-                Duration.ofSeconds(60), Duration.ofSeconds(3), Duration.ofSeconds(3), ReplicationOptions.DEFAULT);
+    public record Timing(Duration replaceAfter, Duration returnAfter, ReplicationOptions replication) {
+        public static final Timing DEFAULT =
+                new Timing(Duration.ofSeconds(60), Duration.ofSeconds(3), ReplicationOptions.DEFAULT);
 
         public Timing withReplaceAfter(Duration patience) {
-            return new Timing(patience, returnAfter, catalogPatience, replication);
+            return new Timing(patience, returnAfter, replication);
         }
     }
 }

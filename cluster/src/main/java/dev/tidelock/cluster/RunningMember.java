@@ -2,14 +2,17 @@ package dev.tidelock.cluster;
 
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDesk;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.control.Bearings;
+import dev.tidelock.cluster.control.Adoption;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
-import dev.tidelock.cluster.control.RecentService;
+import dev.tidelock.cluster.control.ForeignFolder;
+import dev.tidelock.cluster.control.Quarantine;
+import dev.tidelock.cluster.control.StartCheck;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
@@ -34,7 +37,6 @@ import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +57,8 @@ final class RunningMember implements Member {
     private final WarmUps warmUps;
     private final Steward steward;
     private final Follower follower;
-    private final RecentService service;
-    private final Bearings bearings;
+    private final StartCheck startCheck;
+    private final Quarantine quarantine;
     private final Directory directory;
     private final AdminDesk admin;
     private final Meter meter;
@@ -77,11 +79,17 @@ final class RunningMember implements Member {
         self = config.self();
         DataFolder folder = new DataFolder(disk, config.dataDirectory(), self.id());
         pieces.register(folder::close);
-        CatalogView view = new CatalogView(folder.load());
+        Catalog stored = folder.load();
+        CatalogView view = new CatalogView(Catalog.EMPTY);
         transport = Transport.start(
                 loop,
                 new TransportOptions(
-                        view.get().clusterId(), self.id(), config.listen(), self.peer(), config.tls(), config.proxy()));
+                        Quarantine.firstClusterId(self, folder, stored),
+                        self.id(),
+                        config.listen(),
+                        self.peer(),
+                        config.tls(),
+                        config.proxy()));
         pieces.register(transport::close);
         Replication replication = Replication.start(
                 transport,
@@ -97,21 +105,20 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
-        copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::catchUp);
+        copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::isCleared);
         pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
         steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges);
         follower = new Follower(config, transport, calls, view, leaders, copies);
-        Duration catalogPatience = config.timing().catalogPatience();
-        service = new RecentService(calls, view, follower, catalogPatience.multipliedBy(2));
-        bearings = new Bearings(self.id(), calls, view, follower, service, catalogPatience);
+        startCheck = new StartCheck(calls, view, follower, copies);
+        quarantine = new Quarantine(config, transport, calls, folder, view);
+        Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower);
-        admin = new AdminDesk(self.id(), view, follower, calls, leaders, leaderCalls);
+        admin = new AdminDesk(self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls);
 
-        controller.serve();
-        Bearings.serve(calls, folder);
+        controller.serve(copies::latestOrder);
         warmUps.serve();
         admin.serve(copies);
         Orders orders = new Orders(copies, leaderCalls);
@@ -124,14 +131,17 @@ final class RunningMember implements Member {
         new Captures(self.id(), copies, calls).serve();
         new Loads(copies, view, follower::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);
-        service.start(leaders, copies);
+        startCheck.start();
         steward.start();
         pieces.register(steward::close);
-        follower.start(steward::found, steward::join);
+        follower.answerKnocks(quarantine::noteEmpty);
+        quarantine.start(stored, () -> follower.start(steward::found, steward::join));
+        adoption.start();
+        new ForeignFolder(transport, view, quarantine, steward).watch(calls);
     }
 
-    private void catchUp(int shard, BooleanSupplier wanted, Runnable then) {
-        bearings.take(shard, wanted, then);
+    boolean isCleared(int shard) {
+        return startCheck.isCleared(shard);
     }
 
     @Override
@@ -185,12 +195,15 @@ final class RunningMember implements Member {
     }
 
     private Optional<String> fault() {
-        return faults.get();
+        return quarantine.reason().or(faults);
     }
 
     @Override
     public Health health() {
-        Health health = steward.health();
+        Health health = quarantine
+                .reason()
+                .map(why -> new Health(false, "this server " + why))
+                .orElseGet(steward::health);
         // Its own shards show whether a server is in touch, if it has any.
         boolean bare = copies.held().stream().allMatch(shard -> shard == Shard.CATALOG);
         return health.ready() && bare && follower.isCutOff()
@@ -211,10 +224,6 @@ final class RunningMember implements Member {
     @Override
     public CompletableFuture<String> stopped() {
         return follower.turnedAway().copy();
-    }
-
-    boolean sawServed(int shard) {
-        return service.isKnownHere(shard);
     }
 
     /** Stops without a word to the other servers, as a crash does. */

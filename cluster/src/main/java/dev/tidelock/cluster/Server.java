@@ -18,4 +18,13 @@ public record Server(String id, String site, String machine, String address, Str
     public boolean sharesMachine() {
         return cores > 0;
     }
+
+    /** A server that was missing when its cluster was adopted has none, until it joins. */
+    public boolean hasAddresses() {
+        return !peer.isEmpty();
+    }
+
+    public Server withoutAddresses() {
+        return new Server(id, site, machine, "", "", "", cores);
+    }
 }

@@ -75,11 +75,12 @@ class OperatorTest {
             assertThatThrownBy(() -> cluster.admin().remove(new Membership.Remove("d1")))
                     .hasMessageContaining("`recover` it first");
 
-            assertThatThrownBy(() -> cluster.admin().recover(new Membership.Recover(shard, "a1", true, "another risk")))
+            assertThatThrownBy(() ->
+                            cluster.admin().recover(new Membership.Recover(shard, "a1", false, true, "another risk")))
                     .hasMessageContaining("It starts empty");
             String risk = catchThrowable(() -> cluster.admin().recover(new Membership.Recover(shard, "a1", false)))
                     .getMessage();
-            cluster.admin().recover(new Membership.Recover(shard, "a1", true, risk));
+            cluster.admin().recover(new Membership.Recover(shard, "a1", false, true, risk));
             TestCluster.await(() -> cluster.admin().undeploy(new Undeploy("queue", true)), _ -> true);
             List.of("d1", "d2", "d3").forEach(server -> cluster.admin().remove(new Membership.Remove(server)));
             cluster.awaitWhole();

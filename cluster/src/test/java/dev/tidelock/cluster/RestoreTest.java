@@ -1,7 +1,14 @@
 package dev.tidelock.cluster;
 
+import static dev.tidelock.cluster.Backups.CATALOG;
+import static dev.tidelock.cluster.Backups.QUEUE;
+import static dev.tidelock.cluster.Backups.VIEW;
+import static dev.tidelock.cluster.Backups.awaitStop;
+import static dev.tidelock.cluster.Backups.put;
+import static dev.tidelock.cluster.Backups.recover;
+import static dev.tidelock.cluster.Backups.take;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Membership;
@@ -9,38 +16,29 @@ import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
-import dev.tidelock.replication.raft.Position;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders that are put back from a backup, beside others that are newer. */
 class RestoreTest {
-    private static final String QUEUE = "main(in, out) { fifo<8>(in, out) }";
     private static final String[] SERVERS = {"a1", "b1", "c1"};
-    private static final String CATALOG = "groups/shard-0";
-    private static final String VIEW = "catalog.json.gz";
 
     /** Long enough for a lone copy that nothing holds back to lead. */
     private static final Duration A_START = Duration.ofSeconds(2);
@@ -51,20 +49,15 @@ class RestoreTest {
     private void backUp(TestCluster cluster, String server, String... paths) throws IOException {
         cluster.stop(server);
         for (String path : paths) {
-            TestCluster.copy(cluster.folder(server).resolve(path), backupOf(server, path));
+            Backups.save(cluster, "backup", path, server);
         }
         cluster.start(server);
     }
 
     private void putBack(TestCluster cluster, String server, String... paths) throws IOException {
         for (String path : paths) {
-            Disk.LOCAL.delete(cluster.folder(server).resolve(path));
-            TestCluster.copy(backupOf(server, path), cluster.folder(server).resolve(path));
+            Backups.putBack(cluster, "backup", path, server);
         }
-    }
-
-    private Path backupOf(String server, String path) throws IOException {
-        return Files.createDirectories(directory.resolve("backups")).resolve(server + "-" + path.replace('/', '-'));
     }
 
     private static void lose(TestCluster cluster, String path, String... servers) throws IOException {
@@ -72,30 +65,6 @@ class RestoreTest {
             cluster.stop(server);
             Disk.LOCAL.delete(cluster.folder(server).resolve(path));
         }
-    }
-
-    /** A folder that was put back is sealed again once the catalog has answered its server. */
-    private static void awaitSeal(TestCluster cluster, String server) {
-        Path folder = cluster.folder(server);
-        TestCluster.await(
-                () -> {
-                    try {
-                        var changed = (FileTime) Files.getAttribute(folder.resolve(VIEW), "creationTime");
-                        return Files.readString(folder.resolve("catalog.seal"))
-                                .equals(Long.toString(changed.to(TimeUnit.MICROSECONDS)));
-                    } catch (IOException notYet) {
-                        return false;
-                    }
-                },
-                done -> done);
-    }
-
-    private static void put(TestCluster cluster, String connector, int seq) {
-        assertThat(new TestClient(cluster, connector, "in").putAt(seq, seq)).isEqualTo(TestClient.COMPLETED);
-    }
-
-    private static String take(TestCluster cluster, String connector, int seq) {
-        return new TestClient(cluster, connector, "out").takeAt(seq);
     }
 
     @ParameterizedTest
@@ -111,6 +80,7 @@ class RestoreTest {
             lose(cluster, CATALOG, servers);
             putBack(cluster, "a1", CATALOG);
             cluster.start(servers);
+            recover(cluster, 0, "a1");
             cluster.awaitWhole();
 
             for (String name : List.of("invoices", "parcels", "returns")) {
@@ -124,7 +94,7 @@ class RestoreTest {
     }
 
     @Test
-    void anOldCatalogLearnsFromAServerThatComesBackLate() throws IOException {
+    void aCatalogThatALateServerShowsToBeRolledBackStopsUntilItIsRecovered() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1")) {
             // No shard may need it.
             cluster.admin().drain(new Membership.Drain("d1", false));
@@ -143,48 +113,26 @@ class RestoreTest {
 
             cluster.stop("d1");
             lose(cluster, CATALOG, SERVERS);
-            for (String server : SERVERS) {
-                putBack(cluster, server, CATALOG, VIEW);
-            }
+            Backups.rollBack(cluster, "backup", CATALOG, SERVERS);
+            Backups.rollBack(cluster, "backup", VIEW, SERVERS);
             cluster.start(SERVERS);
             TestCluster.await(() -> cluster.deploy("invoices", QUEUE, TestCluster.at("*", "a")), _ -> true);
             cluster.start("d1");
 
+            awaitStop(cluster, 0, "server d1 has seen changes");
+            assertThatThrownBy(() -> cluster.deploy("parcels", QUEUE)).hasMessageContaining("`recover`");
+            cluster.crash("a1", "b1", "c1", "d1");
+            cluster.start(SERVERS);
+            awaitStop(cluster, 0, "server d1 has seen changes");
+            put(cluster, "invoices", 1);
+
+            cluster.start("d1");
+            cluster.awaitStatus(status -> status.servers().getLast().up());
+            recover(cluster, 0, "a1");
+
             cluster.awaitStatus(status -> status.connectors().size() == 2);
             assertThat(take(cluster, "orders", 1)).isEqualTo("1");
-            put(cluster, "invoices", 1);
-        }
-    }
-
-    @Test
-    void aViewFromAHistoryThatWasGivenUpChangesNoCatalog() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
-            cluster.deploy("queue", QUEUE);
-            List.of(SERVERS).forEach(cluster::stop);
-            for (String server : SERVERS) {
-                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
-            }
-            cluster.start(SERVERS);
-            cluster.awaitWhole();
-            cluster.deploy("abandoned", QUEUE);
-            TestCluster.await(() -> cluster.member("c1").directory().connectors(), names -> names.size() == 2);
-            List.of(SERVERS).forEach(cluster::stop);
-            TestCluster.copy(cluster.folder("c1").resolve(VIEW), backupOf("c1", VIEW));
-            for (String server : SERVERS) {
-                putBack(cluster, server, "");
-            }
-            cluster.start(SERVERS);
-            cluster.awaitWhole();
-            awaitSeal(cluster, "c1");
-
-            cluster.stop("c1");
-            putBack(cluster, "c1", VIEW);
-            cluster.start("c1");
-            awaitSeal(cluster, "c1");
-
-            assertThat(cluster.members())
-                    .allSatisfy(member ->
-                            assertThat(member.directory().connectors()).containsExactly("queue"));
+            assertThat(take(cluster, "invoices", 1)).isEqualTo("1");
         }
     }
 
@@ -192,7 +140,7 @@ class RestoreTest {
     private static void rewindView(TestCluster cluster, String server, Deployment row) throws IOException {
         try (var files = new DataFolder(cluster.folder(server), server)) {
             Catalog view = files.load();
-            Catalog beyondTheLog = view.merge(view.resumedAt(view.version() + 1000, List.of(view), Position.EMPTY));
+            Catalog beyondTheLog = Catalogs.edited(view, edit -> edit.markBeyond(0));
             files.save(Catalogs.edited(beyondTheLog, edit -> edit.put(row)));
         }
     }
@@ -214,7 +162,7 @@ class RestoreTest {
             cluster.stop("a1");
             Layout before = viewedRow(cluster, "a1").layout();
             String shard = "groups/shard-" + before.shards().getFirst();
-            TestCluster.copy(cluster.folder("a1").resolve(shard), backupOf("a1", shard));
+            Backups.save(cluster, "backup", shard, "a1");
             cluster.start("a1");
             cluster.awaitWhole();
             cluster.deploy("queue", QUEUE.replace("8", "9"));
@@ -225,6 +173,10 @@ class RestoreTest {
             putBack(cluster, "a1", installed ? new String[] {CATALOG} : new String[] {CATALOG, shard});
             cluster.start("a1");
 
+            recover(cluster, 0, "a1");
+            if (!installed) {
+                recover(cluster, before.shards().getFirst(), "a1");
+            }
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
             cluster.awaitWhole();
         }
@@ -254,234 +206,6 @@ class RestoreTest {
     }
 
     @Test
-    void aServerThatIsPutBackWholeLearnsWhatHasLeftBeforeItServes() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
-            cluster.deploy("queue", QUEUE);
-            send(cluster, "move", "a1");
-            int left = cluster.shardOf("queue", "in").id();
-            String shard = "groups/shard-" + left;
-            backUp(cluster, "a1", shard, VIEW);
-            TestCluster.await(() -> cluster.shardOf("queue", "in"), found -> "a1".equals(found.leader()));
-            send(cluster, "move", "b1");
-            lose(cluster, shard, SERVERS);
-            for (String server : SERVERS) {
-                Disk.LOCAL.delete(cluster.folder(server).resolve(CATALOG));
-            }
-            putBack(cluster, "a1", shard, VIEW);
-
-            cluster.start("b1", "c1", "a1");
-            Member restored = cluster.member("a1");
-            TestCluster.await(
-                    () -> cluster.members().stream().anyMatch(member -> member.leadership(left) != null), led -> led);
-
-            assertThat(
-                            restored.leadership(left) == null
-                                    ? null
-                                    : restored.directory().port("queue", "in"))
-                    .matches(route -> route == null || route.shard() != left);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aShardWhoseServersAllStartWithoutTheCatalogServesUnlessTheyWerePutBack(boolean putBack) throws IOException {
-        String[] own = {"d1", "d2", "d3"};
-        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
-            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
-            put(cluster, "queue", 1);
-            for (String server : own) {
-                TestCluster.await(() -> cluster.member(server).directory().connectors(), names -> names.size() == 1);
-                awaitSeal(cluster, server);
-            }
-            cluster.crash(SERVERS);
-            List.of(own).forEach(cluster::stop);
-            for (String server : putBack ? own : new String[0]) {
-                TestCluster.copy(cluster.folder(server), backupOf(server, ""));
-                putBack(cluster, server, "");
-            }
-
-            cluster.start(own);
-            if (putBack) {
-                Supplier<String> waits =
-                        () -> String.valueOf(cluster.shardOf("queue", "in").waitingFor());
-                TestCluster.await(waits, reason -> reason.contains("most of the catalog's servers"));
-                Waiting.sleep(A_START.multipliedBy(2));
-                assertThat(cluster.shardOf("queue", "in").leader()).isNull();
-                cluster.start(SERVERS);
-            }
-
-            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
-        }
-    }
-
-    /** The first three servers have the catalog. */
-    @ParameterizedTest
-    @CsvSource({"a1 b1 c1 d1 d2 d3, true", "a1 b1 c1 d1 d2 d3, false", "a1 d1 d2 d3, true"})
-    void oneServerThatWasAwayDoesNotVouchForTwoThatWerePutBack(String names, boolean restarts) throws IOException {
-        Duration patience = Duration.ofMillis(200);
-        String[] servers = names.split(" ", -1);
-        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
-            int shard = putBackTwoWithoutTheCatalog(cluster, servers, patience);
-            if (restarts) {
-                cluster.stop("d1");
-                cluster.start("d1");
-            }
-            TestCluster.await(() -> cluster.member("d1").sawServed(shard), seen -> !seen);
-
-            cluster.start("d2", "d3");
-
-            TestCluster.await(
-                    () -> String.valueOf(cluster.shardOf("queue", "in").waitingFor()),
-                    reason -> reason.contains("the catalog's servers"));
-            Waiting.sleep(patience.multipliedBy(5));
-            assertThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
-            cluster.start(beyondSiteD(servers));
-            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
-        }
-    }
-
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void norDoesOneThatHasJustSeenTheShardServed() throws IOException {
-        String[] servers = {"a1", "d1", "d2", "d3"};
-        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
-            int shard = putBackTwoWithoutTheCatalog(cluster, servers, Duration.ofMinutes(1));
-
-            cluster.start("d2", "d3");
-            Waiting.sleep(Duration.ofSeconds(3));
-
-            assumeThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
-        }
-    }
-
-    /** Leaves only d1 running, and returns the shard that it shares with d2 and d3. */
-    private int putBackTwoWithoutTheCatalog(TestCluster cluster, String[] servers, Duration patience)
-            throws IOException {
-        int shard = leaveOnlySiteD(cluster, servers, patience);
-        stopAndPutBack(cluster, "d2");
-        stopAndPutBack(cluster, "d3");
-        return shard;
-    }
-
-    /** Returns the shard of d1 to d3, whose queue holds 1. */
-    private static int leaveOnlySiteD(TestCluster cluster, String[] servers, Duration patience) {
-        cluster.giveUpOnTheCatalogAfter(patience);
-        cluster.start(servers);
-        cluster.awaitWhole();
-        cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
-        put(cluster, "queue", 1);
-        for (String server : List.of("d1", "d2", "d3")) {
-            TestCluster.await(() -> cluster.member(server).directory().connectors(), known -> known.size() == 1);
-            awaitSeal(cluster, server);
-        }
-        int shard = cluster.shardOf("queue", "in").id();
-        cluster.crash(beyondSiteD(servers));
-        return shard;
-    }
-
-    private void stopAndPutBack(TestCluster cluster, String server) throws IOException {
-        cluster.stop(server);
-        TestCluster.copy(cluster.folder(server), backupOf(server, ""));
-        putBack(cluster, server, "");
-    }
-
-    private static String[] beyondSiteD(String[] servers) {
-        return Stream.of(servers).filter(id -> !id.startsWith("d")).toArray(String[]::new);
-    }
-
-    @Test
-    void aServerThatWasPutBackAndHasFollowedALeaderVouchesForItsShard() throws IOException {
-        String[] servers = {"a1", "b1", "c1", "d1", "d2", "d3"};
-        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
-            int shard = leaveOnlySiteD(cluster, servers, Duration.ofMillis(300));
-            stopAndPutBack(cluster, "d2");
-            cluster.start("d2");
-            TestCluster.await(() -> cluster.member("d2").sawServed(shard), seen -> seen);
-            awaitWholeShard(cluster);
-            stopAndPutBack(cluster, "d1");
-            cluster.stop("d3");
-            TestCluster.await(() -> cluster.member("d2").sawServed(shard), seen -> !seen);
-
-            cluster.start("d1", "d3");
-
-            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
-        }
-    }
-
-    /** With so little patience, what the leader knows lapses between two renewals, as it would in a pause. */
-    @Test
-    void aLeaderWhoseBearingsHaveLapsedTakesThemAgain() {
-        String[] servers = {"a1", "b1", "c1", "d1", "d2", "d3"};
-        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
-            int shard = leaveOnlySiteD(cluster, servers, Duration.ofMillis(60));
-            Supplier<Boolean> known = () -> Stream.of("d1", "d2", "d3")
-                    .anyMatch(id -> cluster.member(id).sawServed(shard));
-
-            for (int lapse = 0; lapse < 2; lapse++) {
-                TestCluster.await(known, seen -> !seen);
-                TestCluster.await(known, seen -> seen);
-            }
-        }
-    }
-
-    @Test
-    void aShardThatIsBeingServedChangesItsLeaderWithoutWaitingForTheCatalog() {
-        List<String> own = List.of("d1", "d2", "d3");
-        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
-            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", true));
-            put(cluster, "queue", 1);
-            int shard = cluster.shardOf("queue", "in").id();
-            for (String server : own) {
-                TestCluster.await(() -> cluster.member(server).directory().connectors(), names -> names.size() == 1);
-                awaitSeal(cluster, server);
-            }
-            cluster.crash(SERVERS);
-            cluster.neverGiveUpOnTheCatalog();
-
-            String first = awaitWholeShard(cluster);
-            for (String server :
-                    own.stream().filter(copy -> !copy.equals(first)).toList()) {
-                cluster.stop(server);
-                cluster.start(server);
-                TestCluster.await(() -> cluster.member(server).sawServed(shard), seen -> seen);
-                awaitWholeShard(cluster);
-            }
-            put(cluster, "queue", 2);
-            cluster.crash(awaitWholeShard(cluster));
-
-            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
-        }
-    }
-
-    @Test
-    void aNewShardDoesNotTakeTheIdOfOneThatTheCatalogHasForgotten() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
-            cluster.stop("a1");
-            Path groups = cluster.folder("a1").resolve("groups");
-            TestCluster.copy(groups.resolve("shard-1"), groups.resolve("shard-4"));
-
-            cluster.start("a1");
-            cluster.awaitWhole();
-            // For that shard, only an answer to its heartbeat counts.
-            TestCluster.await(() -> cluster.member("a1").sawServed(4), seen -> seen);
-            cluster.start("d1");
-
-            assertThat(cluster.awaitStatus(status -> status.shards().size() == 4)
-                            .shards())
-                    .extracting(Status.ShardStatus::id)
-                    .containsExactlyInAnyOrder(1, 2, 3, 5);
-        }
-    }
-
-    /** Returns its leader. */
-    private static String awaitWholeShard(TestCluster cluster) {
-        return Objects.requireNonNull(TestCluster.await(
-                        () -> cluster.shardOf("queue", "in"),
-                        shard -> shard.leader() != null && shard.waitingFor() == null)
-                .leader());
-    }
-
-    @Test
     void aChangeThatARestoredShardCannotMakeIsCalledOff() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory, "a1")) {
             cluster.deploy("queue", QUEUE);
@@ -490,7 +214,7 @@ class RestoreTest {
             String shard = "groups/shard-" + cluster.shardOf("queue", "in").id();
             cluster.stop("a1");
             Layout before = viewedRow(cluster, "a1").layout();
-            TestCluster.copy(cluster.folder("a1").resolve(shard), backupOf("a1", shard));
+            Backups.save(cluster, "backup", shard, "a1");
             cluster.start("a1");
             cluster.awaitWhole();
             assertThat(take(cluster, "queue", 1) + take(cluster, "queue", 2)).isEqualTo("12");
@@ -501,17 +225,21 @@ class RestoreTest {
             rewindView(cluster, "a1", new Deployment("queue", Deployment.Stage.REPLACING, after, before));
             putBack(cluster, "a1", shard);
             cluster.start("a1");
+            recover(cluster, 0, "a1");
+            recover(cluster, before.shards().getFirst(), "a1");
 
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }
 
     private static void restartWith(TestCluster cluster, Deployment row) throws IOException {
+        List.of(SERVERS).forEach(server -> awaitAdmission(cluster, server));
         List.of(SERVERS).forEach(cluster::stop);
         for (String server : SERVERS) {
             rewindView(cluster, server, row);
         }
         cluster.start(SERVERS);
+        recover(cluster, 0, "a1");
         cluster.awaitStatus(status -> status.catalog().leader() != null
                 && status.connectors().getFirst().state().equals("running"));
     }
@@ -527,6 +255,7 @@ class RestoreTest {
             cluster.stop("a1");
             putBack(cluster, "a1", CATALOG, VIEW);
             cluster.start("a1");
+            recover(cluster, 0, "a1");
 
             cluster.awaitStatus(status ->
                     String.valueOf(status.shards().getFirst().waitingFor()).contains("lost track of orders"));
@@ -580,6 +309,7 @@ class RestoreTest {
             lose(cluster, shard, SERVERS);
             putBack(cluster, "a1", shard);
             cluster.start(SERVERS);
+            recover(cluster, cluster.shardOf("anchor", "in").id(), "a1");
             cluster.awaitWhole();
             send(cluster, way, "a1");
 
@@ -607,6 +337,7 @@ class RestoreTest {
             lose(cluster, shard, SERVERS);
             putBack(cluster, leader, shard);
             cluster.start(SERVERS);
+            recover(cluster, half.id(), leader);
             cluster.awaitStatus(status -> status.shards().stream()
                     .anyMatch(each -> String.valueOf(each.waitingFor()).contains("undeploy queue with --force")));
             cluster.admin().undeploy(new Undeploy("queue", true));
@@ -705,6 +436,88 @@ class RestoreTest {
             cluster.reconfigure(0, "a1");
             cluster.start("a1");
             cluster.awaitStatus(status -> "a1".equals(status.catalog().leader()));
+        }
+    }
+
+    @Test
+    void aViewFromAHistoryThatWasGivenUpIsReplacedAndStopsNothing() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE);
+            Backups.stop(cluster, SERVERS);
+            Backups.save(cluster, "monday", "", SERVERS);
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            cluster.deploy("abandoned", QUEUE);
+            TestCluster.await(() -> cluster.member("c1").directory().connectors(), names -> names.size() == 2);
+            Backups.stop(cluster, SERVERS);
+            Backups.save(cluster, "backup", VIEW, "c1");
+            Backups.rollBack(cluster, "monday", "", SERVERS);
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            awaitAdmission(cluster, "c1");
+
+            cluster.stop("c1");
+            putBack(cluster, "c1", VIEW);
+            cluster.start("c1");
+            awaitAdmission(cluster, "c1");
+
+            cluster.awaitWhole();
+            assertThat(cluster.members())
+                    .allSatisfy(member ->
+                            assertThat(member.directory().connectors()).containsExactly("queue"));
+        }
+    }
+
+    private static void awaitAdmission(TestCluster cluster, String server) {
+        TestCluster.await(((CatalogDirectory) cluster.member(server).directory())::view, CatalogView::confirmed);
+    }
+
+    @Test
+    void aServerThatHasJustSeenTheShardServedDoesNotVouchForTwoThatWerePutBack() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", false));
+            put(cluster, "queue", 1);
+            int shard = cluster.shardOf("queue", "in").id();
+            for (String server : List.of("d2", "d3")) {
+                backUp(cluster, server, "");
+                cluster.awaitWhole();
+            }
+            put(cluster, "queue", 2);
+            cluster.crash("a1", "b1", "c1", "d2", "d3");
+            TestCluster.await(() -> cluster.member("d1").leadership(shard) == null, deposed -> deposed);
+            Backups.putBack(cluster, "backup", "", "d2", "d3");
+
+            cluster.start("d2", "d3");
+            awaitStop(cluster, shard, "`recover`");
+            Waiting.sleep(A_START);
+            assertThat(cluster.members()).allMatch(member -> member.leadership(shard) == null);
+
+            cluster.start(SERVERS);
+            recover(cluster, shard, "d1");
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void noNewShardTakesTheIdOfOneThatTheCatalogHasForgotten() throws IOException {
+        String[] servers = {"a1", "a2", "a3"};
+        try (TestCluster cluster = TestCluster.start(directory, servers)) {
+            for (String server : servers) {
+                cluster.stop(server);
+                Path groups = cluster.folder(server).resolve("groups");
+                TestCluster.copy(groups.resolve("shard-1"), groups.resolve("shard-4"));
+                cluster.start(server);
+                cluster.awaitWhole();
+                awaitAdmission(cluster, server);
+            }
+
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "a", "site", false));
+            cluster.start("d1");
+
+            assertThat(cluster.awaitStatus(status -> status.shards().size() == 5)
+                            .shards())
+                    .extracting(Status.ShardStatus::id)
+                    .containsExactly(1, 2, 3, 5, 6);
         }
     }
 }

@@ -61,11 +61,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory, Duration replaceAfter, String... servers) {
         this.directory = directory;
         // Small snapshots, so that a new copy is made from one.
-        timing = new MemberConfig.Timing(
-                replaceAfter,
-                Duration.ofMillis(500),
-                MemberConfig.Timing.DEFAULT.catalogPatience(),
-                new ReplicationOptions(16 << 10));
+        timing = new MemberConfig.Timing(replaceAfter, Duration.ofMillis(500), new ReplicationOptions(16 << 10));
         expected = servers.length;
         founders = List.of(servers).stream().limit(3).map(this::peer).toList();
     }
@@ -110,15 +106,6 @@ final class TestCluster implements AutoCloseable {
     void reconfigure(int expectedServers, String... seeds) {
         expected = expectedServers;
         founders = List.of(seeds).stream().map(this::peer).toList();
-    }
-
-    /** From every later start on, a shard that waits for the catalog's servers does so for good. */
-    void neverGiveUpOnTheCatalog() {
-        giveUpOnTheCatalogAfter(NEVER);
-    }
-
-    void giveUpOnTheCatalogAfter(Duration patience) {
-        timing = new MemberConfig.Timing(timing.replaceAfter(), timing.returnAfter(), patience, timing.replication());
     }
 
     /** The server's next start is on another port. */

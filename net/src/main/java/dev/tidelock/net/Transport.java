@@ -5,6 +5,7 @@ import dev.tidelock.net.tcp.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A {@link Messenger} that reaches servers by their addresses. An array belongs to the transport once it is passed in,
@@ -36,6 +37,12 @@ public interface Transport extends Messenger, AutoCloseable {
      * {@link IOException} that says why, if nobody answers or it belongs to another cluster.
      */
     CompletableFuture<String> identify(String address, Duration timeout);
+
+    /** Learns who is at HOST:PORT, in whichever cluster, and changes nothing. */
+    CompletableFuture<Greeting> inquire(String address, Duration timeout);
+
+    /** Hears, on the loop, of each server that tries to connect and is refused for being in another cluster. */
+    void onStranger(Consumer<Greeting> listener);
 
     default void send(String serverId, int channel, byte[] message) {
         send(serverId, channel, UnsafeByteOperations.unsafeWrap(message));

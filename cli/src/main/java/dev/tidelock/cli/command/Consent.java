@@ -1,9 +1,13 @@
 package dev.tidelock.cli.command;
 
+import dev.tidelock.cli.Failure;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.cluster.api.Membership;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The question before a risky change. */
@@ -25,5 +29,31 @@ final class Consent {
             return false;
         }
         return answer.strip().matches("(?i)y(es)?");
+    }
+
+    /**
+     * Shows the risk with which the cluster refuses a request that is not confirmed, and asks.
+     *
+     * @return that risk, or null if consent was given beforehand
+     */
+    @Nullable
+    String acceptRisk(Runnable unconfirmed, String question) throws IOException {
+        if (given) {
+            return null;
+        }
+        try {
+            unconfirmed.run();
+            return "";
+        } catch (TidelockException refusal) {
+            String risk = String.valueOf(refusal.getMessage());
+            if (!risk.endsWith(Membership.Recover.CONFIRM)) {
+                throw refusal;
+            }
+            Output.note("Just now, " + risk.replace(Membership.Recover.CONFIRM, ""));
+            if (!ask(question)) {
+                throw Failure.refused("nothing was changed. --yes accepts the risk without asking.");
+            }
+            return risk;
+        }
     }
 }

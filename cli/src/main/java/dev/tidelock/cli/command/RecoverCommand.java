@@ -1,10 +1,10 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
-import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Membership;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,9 +12,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "recover",
         header = {
-            "Restart a shard that has lost most of its copies for good. This can lose items.",
+            "Restart shards that are stopped, or have lost most copies for good. This can lose items.",
             "",
             "  tidelock status                       names the shard, and what it waits for",
+            "  tidelock recover --all",
             "  tidelock recover --shard 3 --from s2"
         },
         description = RecoverCommand.RISK)
@@ -23,47 +24,44 @@ final class RecoverCommand implements Callable<Integer> {
             + " forgotten, so acknowledged items may be lost or delivered again. If one of those can come"
             + " back with its disk, start it instead.";
 
-    @Option(names = "--shard", required = true, paramLabel = "N", description = "The shard; 0 is the catalog.")
-    int shard;
+    @Option(names = "--all", description = "Every shard that cannot go on by itself, the catalog included.")
+    boolean all;
+
+    @Option(names = "--shard", paramLabel = "N", description = "The shard; 0 is the catalog.")
+    @Nullable
+    Integer shard;
 
     @Option(
             names = "--from",
-            required = true,
             paramLabel = "SERVER",
-            description = "The server whose copy is left. If none is, the one on which the shard starts empty.")
+            description =
+                    "The server whose copy to go on from. If none is left, the one on which the shard starts empty.")
+    @Nullable
     String server;
 
     @Mixin
     Consent consent;
 
     @Mixin
-    MembershipChange change;
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
 
     @Override
     public Integer call() throws IOException {
+        if (all != (shard == null) || all != (server == null)) {
+            throw Failure.badInput("give either --all, or both --shard and --from");
+        }
         Output.note(RISK);
-        String risk = consent.given ? null : risk();
-        if (risk != null) {
-            Output.note("Just now, " + risk.replace(Membership.Recover.CONFIRM, ""));
+        String risk = consent.acceptRisk(
+                () -> cluster.call("recover", new Membership.Recover(shard, server, all, false, null)),
+                all ? "Restart these shards?" : "Restart shard %d on %s?".formatted(shard, server));
+        try (var _ = Slow.saying(all ? "Restarting shards" : "Restarting shard " + shard)) {
+            var reply = cluster.call(
+                    "recover", new Membership.Recover(shard, server, all, true, risk), Membership.Recovered.class);
+            output.report(reply, () -> reply.message().lines().forEach(Output::line));
         }
-        if (!consent.ask("Restart shard %d on %s?".formatted(shard, server))) {
-            throw Failure.refused("nothing was changed. --yes accepts the risk without asking.");
-        }
-        change.make("recover", new Membership.Recover(shard, server, true, risk), "Restarting shard " + shard);
         return 0;
-    }
-
-    /** Which copies would be given up. A request that is not confirmed changes nothing, and is refused with that. */
-    private String risk() {
-        try {
-            change.cluster.call("recover", new Membership.Recover(shard, server, false));
-        } catch (TidelockException refusal) {
-            String message = String.valueOf(refusal.getMessage());
-            if (!message.endsWith(Membership.Recover.CONFIRM)) {
-                throw refusal;
-            }
-            return message;
-        }
-        throw new IllegalStateException("a recovery that was not confirmed has been carried out");
     }
 }

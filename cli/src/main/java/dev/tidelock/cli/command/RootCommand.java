@@ -60,6 +60,7 @@ public final class RootCommand {
             DrainCommand.class,
             RemoveCommand.class,
             RecoverCommand.class,
+            AdoptCommand.class,
             CompletionCommand.class,
             ProxyCommand.class,
             TrainCommand.class);

@@ -22,12 +22,15 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
+import dev.tidelock.cluster.control.Adoption;
 import dev.tidelock.cluster.control.Changes;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.control.Quarantine;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
@@ -45,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
     private static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
@@ -53,6 +57,8 @@ public final class AdminDesk implements ClusterAdmin {
     private final String self;
     private final CatalogView view;
     private final Follower follower;
+    private final Quarantine quarantine;
+    private final Adoption adoption;
     private final Calls calls;
     private final Leaders leaders;
     private final LeaderCalls leaderCalls;
@@ -67,10 +73,19 @@ public final class AdminDesk implements ClusterAdmin {
     private final @Nullable AdminCall call;
 
     public AdminDesk(
-            String self, CatalogView view, Follower follower, Calls calls, Leaders leaders, LeaderCalls leaderCalls) {
+            String self,
+            CatalogView view,
+            Follower follower,
+            Quarantine quarantine,
+            Adoption adoption,
+            Calls calls,
+            Leaders leaders,
+            LeaderCalls leaderCalls) {
         this.self = self;
         this.view = view;
         this.follower = follower;
+        this.quarantine = quarantine;
+        this.adoption = adoption;
         this.calls = calls;
         this.leaders = leaders;
         this.leaderCalls = leaderCalls;
@@ -85,6 +100,8 @@ public final class AdminDesk implements ClusterAdmin {
         self = desk.self;
         view = desk.view;
         follower = desk.follower;
+        quarantine = desk.quarantine;
+        adoption = desk.adoption;
         calls = desk.calls;
         leaders = desk.leaders;
         leaderCalls = desk.leaderCalls;
@@ -134,14 +151,30 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     @Override
-    public Membership.Reply recover(Membership.Recover request) {
+    public Membership.Recovered recover(Membership.Recover request) {
         fresh();
         return versioned(made -> new Recovery(view, follower, calls, leaderCalls).recover(request, made));
     }
 
     @Override
+    public Membership.Adopted adopt(Membership.Adopt request) {
+        if (quarantine.reason().isEmpty()) {
+            fresh();
+        }
+        Membership.Adopted adopted = versioned(made -> adoption.adopt(request, made));
+        // The next command should find the cluster serving. Without some server, a shard may need `recover` first.
+        Deadline deadline = Deadline.after(adopted.missing().isEmpty() ? START_PATIENCE : Duration.ZERO);
+        while (!deadline.passed() && status(new Status(null)).unavailable() > 0) {
+            Waiting.sleep(Duration.ofMillis(100));
+        }
+        return adopted;
+    }
+
+    @Override
     public Status.Reply status(Status request) {
-        Catalog catalog = request.connector() == null ? fresh() : sureOf(request.connector());
+        Catalog catalog = quarantine
+                .catalog()
+                .orElseGet(() -> request.connector() == null ? fresh() : sureOf(request.connector()));
         List<Deployment> deployments = request.connector() == null
                 ? catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
@@ -261,7 +294,8 @@ public final class AdminDesk implements ClusterAdmin {
 
     Catalog fresh() {
         if (!view.known()) {
-            throw Waiting.unavailable("this server has not found its cluster yet: it waits for the founding servers");
+            throw Waiting.unavailable("this server "
+                    + quarantine.reason().orElse("has not found its cluster yet: it waits for the founding servers"));
         }
         Waiting.result(follower.refresh());
         return view.get();

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,10 @@ final class Census {
                         .toList());
     }
 
+    Catalog catalog() {
+        return catalog;
+    }
+
     boolean answered(String server) {
         return surveys.containsKey(server);
     }
@@ -155,26 +160,14 @@ final class Census {
         return !shard.moving() && logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
     }
 
-    /** Where old folders have gone on among themselves: the copies whose logs show that they are from later. */
-    List<String> laterThanOldFolders(Shard shard) {
-        Map<String, CopyReport> copies = copies(shard.id());
-        boolean old = logsThatCount(shard)
-                .filter(log -> !shard.copies().containsAll(log.members()))
-                // If the catalog is the older, the member that it does not know has set its copy aside.
-                .anyMatch(log -> log.members().stream()
-                        .filter(member -> !shard.copies().contains(member))
-                        .allMatch(member -> surveys.containsKey(member) && !copies.containsKey(member)));
-        List<String> later = copies.entrySet().stream()
-                .filter(copy -> shard.copies().contains(copy.getKey())
-                        && copy.getValue().logBytes() > 0
-                        && namesCopiesOf(shard, copy.getValue()))
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-        // Without a leader, a single copy that agrees with the catalog may be as old as that is.
-        boolean sure = leader(shard.id()).isPresent()
-                || 2 * later.size() > shard.copies().size();
-        return old && sure && !shard.moving() && shard.id() != Shard.CATALOG ? later : List.of();
+    /** Why a shard without a leader waits for an operator, as its copies say. */
+    Set<CopyReport.Stop> stops(int shard) {
+        return leader(shard).isPresent()
+                ? Set.of()
+                : copies(shard).values().stream()
+                        .map(CopyReport::stop)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet());
     }
 
     /** The leader's. Without one, any log may be the latest, whose members all the others wait for. */
@@ -246,9 +239,8 @@ final class Census {
                 needs.add("server " + server + ", which " + fault);
             }
         });
-        List<String> later = laterThanOldFolders(shard);
-        if (!later.isEmpty()) {
-            needs.add("`recover` from " + later.getFirst() + ", if this lasts, since another copy's log is older");
+        if (leader == null && faults.isEmpty() && !surveys.keySet().containsAll(shard.copies())) {
+            needs.add("`recover --all`, if the servers that do not answer are gone for good");
         } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
             needs.add("`recover`, if this lasts, since a log of it is from when it had other copies");
         }

@@ -5,26 +5,33 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
-import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
+import dev.tidelock.cluster.control.Mending;
+import dev.tidelock.cluster.control.StartCheck;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The operator's way out for a group that waits for copies, or for data, which are gone for good. */
+/** The operator's way out for shards that are stopped, or wait for copies which are gone for good. It needs no leader. */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final Duration MEND_PATIENCE = Duration.ofMinutes(2);
 
     private final CatalogView view;
     private final Follower follower;
@@ -38,120 +45,127 @@ final class Recovery {
         this.leaders = leaders;
     }
 
-    Membership.Reply recover(Membership.Recover request, AdminCall call) {
-        int id = request.shard();
-        String label = Shard.label(id);
-        List<String> everyone = view.get().members().stream()
-                .map(enrolment -> enrolment.server().id())
-                .toList();
-        Set<String> heard = follower.fetchFrom(everyone, Duration.ofSeconds(3));
-        Catalog catalog = view.get();
-        Shard shard = catalog.shards().get(id);
-        if (shard == null) {
-            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "the cluster has no shard " + id);
+    Membership.Recovered recover(Membership.Recover request, AdminCall call) {
+        Integer id = request.shard();
+        String from = request.server();
+        if (request.all() != (id == null) || request.all() != (from == null)) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "give either the fields 'shard' and 'server', or 'all'");
         }
-        Enrolment chosen = catalog.requireServer(request.server());
-        Census census = Census.take(catalog, calls, everyone, false);
-        for (String server : shard.holders()) {
+        Census census = census();
+        List<RecoveryPlan> plans = id == null || from == null
+                ? needed(census, census.catalog().shards().stream())
+                : List.of(named(census, id, from));
+        if (plans.isEmpty()) {
+            return new Membership.Recovered(null, List.of(), List.of(), "No shard needs to be recovered.");
+        }
+        String risk =
+                plans.stream().map(RecoveryPlan::risk).collect(Collectors.joining("\n")) + Membership.Recover.CONFIRM;
+        if (!request.confirm() || (request.risk() != null && !request.risk().equals(risk))) {
+            throw RecoveryPlan.refuse(risk);
+        }
+        RecoveryVersion.require(call, plans.stream().map(RecoveryPlan::shard).toList(), census.catalog(), census);
+        List<RecoveryPlan> done = new ArrayList<>();
+        if (request.all() && plans.getFirst().shard() == Shard.CATALOG) {
+            done.add(carryOut(plans.getFirst()));
+            // The catalog may have learned from the views that copies are elsewhere.
+            census = census();
+            plans = needed(census, census.catalog().dataShards().stream());
+        }
+        done.addAll(calls.all(plans, this::carryOut));
+        Membership.Recovered reply = reply(from, done);
+        if (request.all()) {
+            leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(reply.connectors()), MEND_PATIENCE);
+        }
+        return reply;
+    }
+
+    private Census census() {
+        Set<String> heard = follower.fetchFrom(view.get().memberIds(), Duration.ofSeconds(3));
+        Catalog catalog = view.get();
+        Census census = Census.take(catalog, calls, catalog.memberIds(), false);
+        for (String server : catalog.memberIds()) {
             if (heard.contains(server) && !census.answered(server)) {
                 throw Waiting.unavailable("server " + server + " answered just now, and then did not");
             }
         }
-        // A copy that joined during a move may be a member already, and the only survivor with the latest records.
-        List<String> later = census.laterThanOldFolders(shard);
-        List<String> survivors = later.isEmpty()
-                ? shard.holders().stream()
-                        .filter(census.copies(id)::containsKey)
-                        .toList()
-                : later;
-        List<String> lost = shard.holders().stream()
-                .filter(server -> !survivors.contains(server))
-                .toList();
-        // A repeat finds a leader that the first attempt brought about, and must still record it.
-        boolean forced = census.leader(id)
-                .map(census.copies(id)::get)
-                .filter(report -> !lost.isEmpty() && survivors.containsAll(report.members()))
-                .isPresent();
-        boolean outdated = census.hasOutdatedMembers(shard);
-        if (!forced && !outdated && census.leader(id).isPresent()) {
-            throw refuse(label + " has a leader, and repairs itself");
-        }
-        if (!later.isEmpty() && !later.contains(request.server())) {
-            throw refuse("the copy of " + label + " on " + later.getFirst() + " is newer; recover from there");
-        }
-        boolean afresh = shard.holders().stream().noneMatch(census::answered);
-        if (afresh && id == Shard.CATALOG) {
-            throw refuse("no server of the catalog answers. Start one of " + String.join(", ", shard.holders())
-                    + " with an empty folder, anywhere, and recover from that");
-        }
-        if (afresh && !census.copies(id).isEmpty()) {
-            throw refuse("a copy of " + label + " that the catalog does not know is on "
-                    + String.join(", ", census.copies(id).keySet())
-                    + "; put back a later catalog, or move that copy away");
-        }
-        if (afresh && (chosen.state() != Enrolment.State.ACTIVE || !census.answered(request.server()))) {
-            throw refuse(
-                    "server " + request.server() + " cannot take " + label + "; name one that is active and answers");
-        }
-        if (!afresh && !survivors.contains(request.server())) {
-            throw refuse("no copy of " + label + " answers on server " + request.server() + "; its copies are on "
-                    + String.join(", ", shard.holders()));
-        }
-        if (lost.isEmpty() && !outdated && census.copies(id).values().stream().noneMatch(CopyReport::stranded)) {
-            throw refuse("every copy of " + label + " answers, so none is lost; `status` says what it waits for");
-        }
-        if (id != Shard.CATALOG && census.leader(Shard.CATALOG).isEmpty()) {
-            throw refuse("the catalog has no leader; recover it first, as shard 0");
-        }
-        String risk = risk(label, lost, afresh) + Membership.Recover.CONFIRM;
-        if (!request.confirm() || (request.risk() != null && !request.risk().equals(risk))) {
-            throw refuse(risk);
-        }
-        RecoveryVersion.require(call, List.of(id), catalog, census);
-
-        List<String> kept = afresh ? List.of(request.server()) : survivors;
-        LOG.warn("Recovering {} from {}, giving up {}", label, kept, lost);
-        var force = new Regrouping.Force(id, kept);
-        if (afresh) {
-            // The server starts its copy when the catalog says so. That copy then waits for an operator, as any empty
-            // one.
-            leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
-            awaitCopy(id, request.server());
-        }
-        if (!forced) {
-            calls.all(kept, server -> calls.call(server, Regrouping.FORCE, force, PATIENCE));
-        }
-        leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
-        return new Membership.Reply(
-                request.server(),
-                label + " runs on " + String.join(", ", kept) + ", and gets new copies by itself"
-                        + (lost.isEmpty() ? "" : ". It has given up those on " + String.join(", ", lost)));
+        return census;
     }
 
-    private static String risk(String label, List<String> lost, boolean afresh) {
-        if (lost.isEmpty()) {
-            return "recovering " + label + " goes on with what damage or a backup has left of it, which may be nothing:"
-                    + " acknowledged items may vanish or be delivered twice.";
+    private static List<RecoveryPlan> needed(Census census, Stream<Shard> shards) {
+        return shards.filter(shard -> RecoveryPlan.isNeeded(shard, census))
+                .map(shard -> RecoveryPlan.of(shard, census))
+                .toList();
+    }
+
+    private static RecoveryPlan named(Census census, int id, String from) {
+        Shard shard = census.catalog().shards().get(id);
+        if (shard == null) {
+            throw new ClusterException(ClusterException.Kind.NOT_FOUND, "the cluster has no shard " + id);
         }
-        return "recovering " + label + " gives up its copies on " + String.join(", ", lost)
-                + (afresh
-                        ? ", which are all that it has. It starts empty, and all its items vanish."
-                        : ". What only they saved is lost: acknowledged items may vanish or be delivered twice.")
-                + " Those servers must never start again with their old data.";
+        RecoveryPlan plan = RecoveryPlan.of(shard, census, from);
+        if (id != Shard.CATALOG
+                && plan.way() != RecoveryPlan.Way.CLEAR
+                && census.leader(Shard.CATALOG).isEmpty()) {
+            throw RecoveryPlan.refuse(
+                    "the catalog has no leader; recover it first, as shard 0, or use `recover --all`");
+        }
+        return plan;
+    }
+
+    private RecoveryPlan carryOut(RecoveryPlan plan) {
+        int id = plan.shard();
+        LOG.warn("Recovering {} from {}, giving up {}", Shard.label(id), plan.kept(), plan.lost());
+        if (plan.way() == RecoveryPlan.Way.CLEAR) {
+            calls.all(plan.kept(), server -> calls.call(server, StartCheck.CLEAR, id, PATIENCE));
+            return plan;
+        }
+        var force = new Regrouping.Force(id, plan.kept());
+        if (plan.way() == RecoveryPlan.Way.START_EMPTY) {
+            // The new copy waits for an operator, as any empty one.
+            if (id == Shard.CATALOG) {
+                calls.call(plan.kept().getFirst(), Regrouping.START_CATALOG, true, PATIENCE);
+            } else {
+                leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
+            }
+            awaitCopy(id, plan.kept().getFirst());
+        }
+        if (plan.way() != RecoveryPlan.Way.RECORD) {
+            calls.all(plan.kept(), server -> calls.call(server, Regrouping.FORCE, force, PATIENCE));
+        }
+        if (id == Shard.CATALOG) {
+            leaders.call(Shard.CATALOG, Controller.RECOVER, true, PATIENCE);
+        }
+        long recorded = leaders.call(Shard.CATALOG, Controller.FORCED, force, PATIENCE);
+        view.awaitAfter(recorded - 1, PATIENCE);
+        return plan;
+    }
+
+    private Membership.Recovered reply(@Nullable String from, List<RecoveryPlan> done) {
+        List<Integer> shards = done.stream().map(RecoveryPlan::shard).toList();
+        List<String> connectors = view.get().deployments().stream()
+                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+                .filter(deployment -> Stream.concat(
+                                Stream.of(deployment.layout()), Stream.ofNullable(deployment.other()))
+                        .anyMatch(layout -> !Collections.disjoint(layout.shards(), shards)))
+                .map(Deployment::name)
+                .toList();
+        String message = done.stream().map(RecoveryPlan::outcome).collect(Collectors.joining("\n"));
+        if (!connectors.isEmpty()) {
+            message +=
+                    "\nThese connectors may have lost items, or may give some again: " + String.join(", ", connectors);
+        }
+        return new Membership.Recovered(from, shards, connectors, message);
     }
 
     private void awaitCopy(int shard, String server) {
         Deadline deadline = Deadline.after(PATIENCE);
         while (Census.take(view.get(), calls, List.of(server), false).copies(shard).values().stream()
-                .noneMatch(copy -> copy.stranded() || copy.leading())) {
+                .noneMatch(copy -> copy.stop() != null || copy.leading())) {
             if (deadline.passed()) {
                 throw Waiting.unavailable("server " + server + " has yet to start its copy of " + Shard.label(shard));
             }
             Waiting.sleep(Duration.ofMillis(50));
         }
-    }
-
-    private static ClusterException refuse(String message) {
-        return new ClusterException(ClusterException.Kind.REFUSED, message);
     }
 }

@@ -1,8 +1,6 @@
 package dev.tidelock.cluster.api;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Requests that change which servers hold what. */
@@ -19,23 +17,37 @@ public final class Membership {
      * Restarts a shard, or the catalog (shard 0), from the copy on {@code server} and any other that still answers. A shard of which none
      * does starts there empty.
      *
+     * @param all in place of {@code shard} and {@code server}: every shard that cannot go on by itself
      * @param confirm accept the risk; without it the request is refused, with a message that states the risk
      * @param risk that message, if the request is to be refused again unless the risk is still the same
      */
     public record Recover(
-            @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL)
-            int shard,
-
-            String server,
+            @Nullable Integer shard,
+            @Nullable String server,
+            boolean all,
             boolean confirm,
             @Nullable String risk) {
         /** How a statement of the risk ends. */
         public static final String CONFIRM = " Confirm to go on";
 
         public Recover(int shard, String server, boolean confirm) {
-            this(shard, server, confirm, null);
+            this(shard, server, false, confirm, null);
         }
     }
+
+    /**
+     * What a recovery did.
+     *
+     * @param server the one that the request named
+     * @param connectors those that may have lost something
+     */
+    public record Recovered(@Nullable String server, List<Integer> shards, List<String> connectors, String message) {}
+
+    /** Goes on from folders that were all put back or copied. Without {@code confirm} it is refused, and says what it would do. */
+    public record Adopt(boolean confirm) {}
+
+    /** The new cluster's id, the servers that it began with, and those that were not there. */
+    public record Adopted(String cluster, List<String> servers, List<String> missing, String message) {}
 
     /** What was done, in words. */
     public record Reply(String server, String message) {}

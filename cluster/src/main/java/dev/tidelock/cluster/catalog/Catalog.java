@@ -1,18 +1,15 @@
 package dev.tidelock.cluster.catalog;
 
-import com.google.common.collect.Comparators;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
-import dev.tidelock.replication.raft.Position;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +33,6 @@ public record Catalog(
 
     /** The setting that says whether the balancer is on. */
     static final String BALANCING = "balancing";
-
-    /** With a version, the setting that names the next one, where those between were skipped. */
-    private static final String SKIPPED_AFTER = "skipped-after-";
-
-    /** With a server's id, the setting that names a version which has all that the server then had to tell. */
-    static final String REPORTED = "reported-";
-
-    /** The setting with the term and index of the last entry that an earlier release wrote in the catalog's log. */
-    private static final String UPGRADED_AFTER = "upgraded-after";
 
     public Catalog {
         if (format < 1 || format > FORMAT) {
@@ -85,134 +73,44 @@ public record Catalog(
                 settings.merge(delta.settings));
     }
 
-    /** Whether {@code other} has a row that is later than this one's, or missing here. */
-    public boolean lacks(Catalog other) {
-        return !outlasts(other)
-                && !(other.servers.laterThan(servers).isEmpty()
-                        && other.shards.laterThan(shards).isEmpty()
-                        && other.deployments.laterThan(deployments).isEmpty()
-                        && other.settings.laterThan(settings).isEmpty());
+    public History history() {
+        return new History(this);
+    }
+
+    /** Why this catalog changes nothing until an operator recovers it; null if it works. */
+    public @Nullable String whyStopped() {
+        return Strings.emptyToNull(settings.get(History.STOPPED));
     }
 
     /**
-     * A delta that skips to version {@code next}, and takes each row from whichever catalog has it latest. Unfinished
-     * rollouts are stamped anew too, since their shards may have had orders that no catalog remembers. So are the rows
-     * that the others have skipped, if this catalog was put back after an even older one. A view that it then
-     * {@linkplain #outlasts outlasts} gives no rows.
-     *
-     * @param upgraded the last entry that release 0.2.0 logged, if known
+     * This view with some servers as they are now. If one of them has another address, the folders may be copies of a cluster that
+     * still runs, so the rest lose theirs.
      */
-    public Catalog resumedAt(long next, List<Catalog> views, Position upgraded) {
-        Position latest = views.stream()
-                .map(Catalog::upgradedAfter)
-                .reduce(Comparators.max(upgraded, upgradedAfter()), Comparators::max);
-        List<Catalog> others =
-                views.stream().filter(view -> !view.wasUpgradedBefore(latest)).toList();
-        Map<String, Table.Row<Deployment>> unfinished = Maps.filterValues(
-                deployments.rows(), row -> !row.value().stage().settled());
-        Map<String, Table.Row<String>> notes = new HashMap<>();
-        notes.put(SKIPPED_AFTER + version, new Table.Row<>(next, Long.toString(next)));
-        if (!latest.equals(upgradedAfter())) {
-            notes.put(UPGRADED_AFTER, new Table.Row<>(next, latest.term() + " " + latest.index()));
-        }
-        Catalog skipped = since(others.stream()
-                .filter(other -> other.version > version)
-                .flatMapToLong(other -> other.lastSharedWith(version).stream())
-                .min()
-                .orElse(version));
+    public Catalog readdressed(Collection<Server> present) {
+        Map<String, Server> byId = Maps.uniqueIndex(present, Server::id);
+        boolean moved = present.stream().anyMatch(this::hasElsewhere);
+        Table<String, Enrolment> rows = servers.map(row ->
+                row.at(byId.getOrDefault(row.server().id(), moved ? row.server().withoutAddresses() : row.server())));
+        return new Catalog(format, clusterId, version, rows, shards, deployments, settings);
+    }
+
+    /** Whether this catalog has the server at another peer address. */
+    public boolean hasElsewhere(Server server) {
+        Server known = server(server.id());
+        return known != null && !known.peer().equals(server.peer());
+    }
+
+    /** This view as that of a new cluster. */
+    public Catalog renamed(String id) {
+        var former = new Table.Row<>(version, String.join(" ", history().clusterIds()));
         return new Catalog(
                 format,
-                version == 0 ? views.getFirst().clusterId : clusterId,
-                next,
-                skipped.servers.merge(laterRows(others, Catalog::servers)).stamped(next),
-                skipped.shards.merge(laterRows(others, Catalog::shards)).stamped(next),
-                skipped.deployments
-                        .merge(new Table<>(unfinished))
-                        .merge(laterRows(others, Catalog::deployments))
-                        .stamped(next),
-                skipped.settings
-                        .merge(laterRows(others, Catalog::settings))
-                        .merge(new Table<>(notes))
-                        .stamped(next));
-    }
-
-    /**
-     * Whether the view is from an upgrade that was taken back, since the earlier release went on beyond it in this catalog's
-     * history. Its versions are dated and that release's are not, so its rows only seem to be the later.
-     */
-    private boolean outlasts(Catalog view) {
-        return view.wasUpgradedBefore(upgradedAfter());
-    }
-
-    private boolean wasUpgradedBefore(Position entry) {
-        return settings.get(UPGRADED_AFTER) != null && upgradedAfter().compareTo(entry) < 0;
-    }
-
-    private Position upgradedAfter() {
-        String noted = settings.get(UPGRADED_AFTER);
-        if (noted == null) {
-            return Position.EMPTY;
-        }
-        int space = noted.indexOf(' ');
-        return new Position(Long.parseLong(noted.substring(0, space)), Long.parseLong(noted.substring(space + 1)));
-    }
-
-    private <K extends Comparable<K>, V> Table<K, V> laterRows(
-            List<Catalog> others, Function<Catalog, Table<K, V>> table) {
-        Table<K, V> found = Table.empty();
-        for (Catalog other : others) {
-            found = found.merge(table.apply(other).laterThan(table.apply(this)).laterThan(found));
-        }
-        return found;
-    }
-
-    /** If this catalog never had that version, the last one that it shares with a view which has. */
-    public OptionalLong lastSharedWith(long viewed) {
-        if (viewed >= version) {
-            return viewed == version ? OptionalLong.empty() : OptionalLong.of(version);
-        }
-        return skips().entrySet().stream()
-                .filter(skip -> skip.getKey() < viewed && viewed < skip.getValue())
-                .mapToLong(Map.Entry::getKey)
-                .min();
-    }
-
-    /**
-     * Whether a server's view at that version is of a history that was given up: this catalog never had the version, and has
-     * heard from the server since.
-     */
-    public boolean hasGivenUp(String server, long viewed) {
-        return reportedAt(server) > viewed && lastSharedWith(viewed).isPresent();
-    }
-
-    /**
-     * Whether a server's view may be of a history that was given up, and has nothing left to tell. Two histories of an
-     * earlier release may have used the same versions, so any view from before the upgrade may be.
-     */
-    boolean replaces(String server, Catalog view) {
-        boolean upgradedSince = view.settings.get(UPGRADED_AFTER) == null && settings.get(UPGRADED_AFTER) != null;
-        return hasGivenUp(server, view.version)
-                || outlasts(view)
-                || (upgradedSince && view.version > 0 && reportedAt(server) > view.version);
-    }
-
-    /** Whether versions were skipped since the server last told what its view has. */
-    public boolean awaitsReport(String server) {
-        long reported = reportedAt(server);
-        return skips().values().stream().anyMatch(next -> next > reported);
-    }
-
-    private long reportedAt(String server) {
-        return Long.parseLong(Objects.requireNonNullElse(settings.get(REPORTED + server), "0"));
-    }
-
-    /** The versions after which some were skipped, each with the next that was given out. */
-    private Map<Long, Long> skips() {
-        return settings.startingAt(SKIPPED_AFTER)
-                .takeWhile(row -> row.getKey().startsWith(SKIPPED_AFTER))
-                .collect(Collectors.toMap(
-                        row -> Long.parseLong(row.getKey().substring(SKIPPED_AFTER.length())),
-                        row -> Long.parseLong(row.getValue().value())));
+                id,
+                version,
+                servers,
+                shards,
+                deployments,
+                settings.merge(new Table<>(Map.of(History.FORMER_IDS, former))));
     }
 
     public boolean balancing() {
@@ -229,6 +127,10 @@ public record Catalog(
         return servers.stream()
                 .filter(enrolment -> enrolment.state() != Enrolment.State.REMOVED)
                 .toList();
+    }
+
+    public List<String> memberIds() {
+        return members().stream().map(enrolment -> enrolment.server().id()).toList();
     }
 
     /** Every shard but the catalog's own. */

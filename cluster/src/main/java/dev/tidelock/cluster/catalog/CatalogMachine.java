@@ -82,7 +82,7 @@ public final class CatalogMachine implements StateMachine {
                     .forEach(definitions::remove);
         }
         catalog = next;
-        view.adopt(next);
+        view.advance(next);
     }
 
     private static Set<Long> layoutsInUse(Catalog catalog, String connector) {

@@ -11,8 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
-/** The latest committed catalog that this server has heard of, from whatever source. It only moves forward. */
+/**
+ * The latest committed catalog that this server has heard of, from whatever source. It moves forward within one {@link History},
+ * and leaves that only on the word of the catalog's leader, since it may be the last evidence of a loss.
+ */
 public final class CatalogView {
     private record Span(long from, long to) {}
 
@@ -29,7 +33,7 @@ public final class CatalogView {
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
-    private volatile long confirmedNanos;
+    private volatile boolean everConfirmed;
     // Guarded by this.
     private Edition edition = new Edition(Catalog.EMPTY, Deadline.after(Duration.ZERO));
 
@@ -55,14 +59,13 @@ public final class CatalogView {
         return confirmed;
     }
 
-    /** A server that was paused or cut off for longer may have missed as much as one that was down. */
-    public boolean confirmedWithin(Duration span) {
-        return confirmed && System.nanoTime() - confirmedNanos < span.toNanos();
+    /** As {@link #confirmed}, but not taken back by {@link #doubt}. */
+    public boolean wasEverConfirmed() {
+        return everConfirmed;
     }
 
-    /** It counts from when the catalog's leader was asked, since its answer may have lain unread through a pause. */
-    public void confirm(long askedNanos) {
-        confirmedNanos = askedNanos;
+    public void confirm() {
+        everConfirmed = true;
         confirmed = true;
     }
 
@@ -119,28 +122,55 @@ public final class CatalogView {
     }
 
     /**
-     * Takes what a source has later. No delta can take back the rows of a history that was given up, so then the source is
-     * asked again, for all that it has.
+     * Takes what a source has later, if that is of this view's history.
      *
-     * @param self this server's id
      * @param source gives its {@link #deltaSince} a version
      */
-    public void update(String self, LongFunction<ByteString> source) {
-        ByteString delta = source.apply(catalog.version());
-        if (!delta.isEmpty()) {
-            Catalog own = catalog;
-            Catalog next = own.merge(Codec.unpack(delta, Catalog.class));
-            adopt(next.replaces(self, own) ? Codec.unpack(source.apply(0), Catalog.class) : next);
+    public void update(LongFunction<ByteString> source) {
+        update(source, false);
+    }
+
+    /** As {@link #update}, from a leader, which sends its whole catalog in place of a view that it has given up. */
+    public void follow(LongFunction<ByteString> leader) {
+        update(leader, true);
+    }
+
+    private void update(LongFunction<ByteString> source, boolean mayReplace) {
+        Catalog own = catalog;
+        ByteString packed = source.apply(own.version());
+        if (!packed.isEmpty()) {
+            Catalog delta = Codec.unpack(packed, Catalog.class);
+            if (delta.history().contains(own.version())) {
+                advance(own.merge(delta));
+            } else if (mayReplace) {
+                replaceIf(delta, now -> now.version() < delta.version());
+            }
         }
     }
 
-    /** Takes a whole catalog, if it is later and of the same cluster. */
-    void adopt(Catalog next) {
+    /** Takes a whole catalog, if it is a later one of this view's history. */
+    public void advance(Catalog next) {
+        replaceIf(
+                next,
+                now -> now.version() < next.version()
+                        && (now.version() == 0 || now.clusterId().equals(next.clusterId()))
+                        && next.history().contains(now.version()));
+    }
+
+    /** Forgets the cluster, whose folder this server had by mistake. */
+    public void clear() {
+        replaceIf(Catalog.EMPTY, _ -> true);
+    }
+
+    private void replaceIf(Catalog next, Predicate<Catalog> test) {
         CompletableFuture<Void> woken;
         synchronized (this) {
-            if (next.version() <= catalog.version()
-                    || (known() && !next.clusterId().equals(catalog.clusterId()))) {
+            if (!test.test(catalog)) {
                 return;
+            }
+            if (next.version() == 0) {
+                edition = new Edition(next, Deadline.after(Duration.ZERO));
+                deltas.clear();
             }
             catalog = next;
             woken = changed;

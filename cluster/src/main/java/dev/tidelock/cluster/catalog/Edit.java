@@ -1,12 +1,22 @@
 package dev.tidelock.cluster.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The rows that one record of the catalog's log writes. */
 public final class Edit {
+    /** Versions must stay below 2^53, for JSON. A mark leaves room for the edits of a history that nobody has seen. */
+    private static final long LEAST_MARK = 1L << 24;
+
+    private static final long GREATEST_MARK = 1L << 32;
+
     private final Catalog base;
     private final Map<String, Table.Row<Enrolment>> servers = new HashMap<>();
     private final Map<Integer, Table.Row<Shard>> shards = new HashMap<>();
@@ -31,13 +41,41 @@ public final class Edit {
         return version;
     }
 
-    /** Gives this edit a version above that one too. It must come before any row. */
+    /** Makes this edit a {@linkplain History mark}, with a version above that one too. It must come before any row. */
     public void markBeyond(long other) {
-        version = Math.max(base.version(), other) + 1;
+        checkState(isEmpty(), "rows have been stamped already");
+        version = Math.max(base.version(), other) + ThreadLocalRandom.current().nextLong(LEAST_MARK, GREATEST_MARK);
+        set(History.MARK_AFTER + base.version(), Long.toString(version));
+    }
+
+    /**
+     * Takes the rows that a view has changed since it parted from the catalog, unless the catalog has changed them too. Of
+     * several views, the one that is given last wins.
+     */
+    public void takeRowsOf(Catalog view) {
+        long shared = base.history().lastSharedWith(view);
+        take(view.servers(), base.servers(), shared, servers);
+        take(view.shards(), base.shards(), shared, shards);
+        take(view.deployments(), base.deployments(), shared, deployments);
+        Map<String, Table.Row<String>> others = new HashMap<>();
+        take(view.settings(), base.settings(), shared, others);
+        settings.putAll(Maps.filterKeys(others, key -> !key.startsWith(History.MARK_AFTER)));
+    }
+
+    private <K extends Comparable<K>, V> void take(
+            Table<K, V> theirs, Table<K, V> own, long shared, Map<K, Table.Row<V>> taken) {
+        theirs.changedAlone(own, shared).forEach((key, row) -> taken.put(key, new Table.Row<>(version, row.value())));
     }
 
     public void nameCluster(String id) {
         clusterId = id;
+    }
+
+    /** Gives the catalog the id that the view got when it was adopted. */
+    public void nameClusterAs(Catalog view) {
+        List<String> ids = view.history().clusterIds();
+        nameCluster(ids.getLast());
+        set(History.FORMER_IDS, String.join(" ", ids.subList(0, ids.size() - 1)));
     }
 
     public void put(Enrolment enrolment) {
@@ -82,12 +120,29 @@ public final class Edit {
     }
 
     public void setBalancing(boolean on) {
-        settings.put(Catalog.BALANCING, new Table.Row<>(version(), Boolean.toString(on)));
+        set(Catalog.BALANCING, Boolean.toString(on));
     }
 
-    /** See {@link Catalog#hasGivenUp}. */
-    public void noteReport(String server) {
-        settings.put(Catalog.REPORTED + server, new Table.Row<>(version(), Long.toString(version())));
+    /** See {@link History#awaits}. */
+    public void noteHeard(String server) {
+        set(History.HEARD + server, Long.toString(version));
+    }
+
+    /** See {@link History#recoveredAt}. For the catalog, it also ends a stop. */
+    public void noteRecovered(int shard) {
+        set(History.RECOVERED + shard, Long.toString(version));
+        if (shard == Shard.CATALOG) {
+            stop("");
+        }
+    }
+
+    /** See {@link Catalog#whyStopped}. */
+    public void stop(String reason) {
+        set(History.STOPPED, reason);
+    }
+
+    private void set(String setting, String value) {
+        settings.put(setting, new Table.Row<>(version, value));
     }
 
     public boolean isEmpty() {

@@ -28,4 +28,8 @@ public record Enrolment(Server server, State state, String version) {
     public Enrolment in(State next) {
         return new Enrolment(server, next, version);
     }
+
+    public Enrolment at(Server next) {
+        return new Enrolment(next, state, version);
+    }
 }

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.catalog;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -17,22 +17,8 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
      * A value, and when it was written.
      *
      * @param stamp the version of the catalog that wrote it
-     * @param firstStamp if that version only took it over from another history, the version that wrote it there
      */
-    public record Row<V>(
-            long stamp,
-            V value,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long firstStamp) {
-        Row(long stamp, V value) {
-            this(stamp, value, null);
-        }
-
-        private long written() {
-            return firstStamp == null ? stamp : firstStamp;
-        }
-    }
+    public record Row<V>(long stamp, V value) {}
 
     public Table {
         rows = rows instanceof TreePMap ? rows : TreePMap.from(rows);
@@ -69,34 +55,17 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
         return new Table<>(later);
     }
 
-    boolean isEmpty() {
-        return rows.isEmpty();
+    /** The rows that changed after a version here, and not in the other table. */
+    Map<K, Row<V>> changedAlone(Table<K, V> other, long version) {
+        return Maps.filterKeys(since(version).rows, key -> other.stamp(key) <= version);
     }
 
-    /** The rows that {@code other} lacks, or has from an earlier version. */
-    Table<K, V> laterThan(Table<K, V> other) {
-        Map<K, Row<V>> later = new TreeMap<>(rows);
-        later.entrySet().removeIf(row -> {
-            Row<V> rival = other.rows.get(row.getKey());
-            return rival != null && row.getValue().written() <= rival.written();
-        });
-        return new Table<>(later);
-    }
-
-    /** A row that was taken over from one view leaves a later one in another, whose server has yet to be asked for it. */
     Table<K, V> merge(Table<K, V> delta) {
-        Map<K, Row<V>> taken = Maps.filterEntries(delta.rows, row -> {
-            Row<V> own = rows.get(row.getKey());
-            return own == null
-                    || row.getValue().firstStamp() == null
-                    || row.getValue().written() >= own.written();
-        });
-        return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(taken));
+        return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(delta.rows));
     }
 
-    Table<K, V> stamped(long version) {
-        Map<K, Row<V>> copy = new TreeMap<>(rows);
-        copy.replaceAll((_, row) -> new Row<>(version, row.value(), row.written()));
-        return new Table<>(copy);
+    /** Other values with the same stamps. */
+    Table<K, V> map(UnaryOperator<V> change) {
+        return new Table<>(Maps.transformValues(rows, row -> new Row<>(row.stamp(), change.apply(row.value()))));
     }
 }

@@ -28,8 +28,8 @@ interface Attendance {
         return true;
     }
 
-    /** Whether others are known to have files of a shard with that id, and this server is not. */
-    default boolean isStoredOnlyBeyond(String server, int shard) {
+    /** Whether any server is known to have files of a shard with that id. */
+    default boolean isStored(int shard) {
         return false;
     }
 

@@ -52,7 +52,9 @@ final class Balancing {
             // The more servers were asked, the longer the rest, so that asking takes a small part of a core.
             Deadline next = Deadline.after((busy() ? BUSY_PERIOD : IDLE_PERIOD).plusMillis(latest.size()));
             try {
-                review();
+                if (writer.committed().whyStopped() == null) {
+                    review();
+                }
             } catch (RuntimeException e) {
                 if (!Waiting.stopping()) {
                     LOG.error("The balancer's review failed", e);

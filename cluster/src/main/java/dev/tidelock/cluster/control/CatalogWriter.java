@@ -9,12 +9,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
-import dev.tidelock.replication.raft.Position;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,47 +56,27 @@ final class CatalogWriter {
 
     /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, or what it begins has no room, nothing changes. */
     void update(Consumer<Edit> decide) {
+        updateEvenIfStopped(edit -> {
+            Rollbacks.requireWorking(edit.base());
+            decide.accept(edit);
+            Footprint.requireRoom(
+                    edit.base(), edit.entry().delta(), Runtime.getRuntime().maxMemory());
+        });
+    }
+
+    void updateEvenIfStopped(Consumer<Edit> decide) {
         CompletableFuture<Void> saved;
         synchronized (this) {
             Edit edit = new Edit(ahead);
             decide.accept(edit);
-            CatalogMachine.Entry entry = edit.entry();
-            Footprint.requireRoom(ahead, entry.delta(), Runtime.getRuntime().maxMemory());
-            saved = edit.isEmpty() ? lastAppend : append(entry);
+            saved = edit.isEmpty() ? lastAppend : append(edit.entry());
         }
         Waiting.result(saved);
     }
 
-    /**
-     * Takes the rows that the views have later, and goes on beyond every version that a lost part of the log gave out. A
-     * version names a deployment, so none may be used twice. The clock keeps two restores of one backup apart.
-     */
-    void resume(List<Catalog> views) {
-        long beyondLostVersions = 1_000_000;
-        long viewed = views.stream().mapToLong(Catalog::version).max().orElse(0);
-        Position upgraded = Position.EMPTY;
-        CompletableFuture<Void> saved;
-        synchronized (this) {
-            long version = Math.max(
-                    Math.max(viewed, ahead.version()) + beyondLostVersions,
-                    TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-            saved = append(new CatalogMachine.Entry(ahead.resumedAt(version, views, upgraded), Map.of()));
-        }
-        Waiting.result(saved);
-    }
-
-    /** Whether the view has anything that {@link #resume} would take. */
-    synchronized boolean lacks(Catalog view) {
-        return view.version() > ahead.version() || ahead.lacks(view);
-    }
-
-    /** See {@link Catalog#lastSharedWith}. */
-    OptionalLong lastSharedWith(long viewed) {
-        Catalog latest;
-        synchronized (this) {
-            latest = ahead;
-        }
-        return latest.lastSharedWith(viewed);
+    /** With the edits that have yet to commit, which another server may hear of first. */
+    synchronized Catalog ahead() {
+        return ahead;
     }
 
     /** Returns once this server is shown to lead still, so that what it reads next is not out of date. */

@@ -29,6 +29,7 @@ import dev.tidelock.cluster.shard.Regrouping;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.replication.Group;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,15 +78,22 @@ public final class Controller implements Copy.CatalogDuty {
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
     static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
 
-    /** Records that a shard has been forced to go on with its survivors. */
-    public static final Method<Regrouping.Force, Boolean> FORCED =
-            new Method<>("forced", Regrouping.Force.class, Boolean.class);
+    /** Records that a shard has been forced to go on with its survivors, and answers with a version that has that. */
+    public static final Method<Regrouping.Force, Long> FORCED =
+            new Method<>("forced", Regrouping.Force.class, Long.class);
+
+    /** Has a catalog that may have been rolled back go on, with what the servers' views have beyond its log. */
+    public static final Method<Boolean, Boolean> RECOVER =
+            new Method<>("recover-catalog", Boolean.class, Boolean.class);
+
+    public static final Method<Mending.Request, Boolean> MEND =
+            new Method<>("mend", Mending.Request.class, Boolean.class);
 
     private record Term(
             CatalogWriter writer,
             Changes changes,
-            Reconciliation reconciliation,
-            CompletableFuture<Void> reconciled,
+            Rollbacks rollbacks,
+            CompletableFuture<Void> checkedViews,
             Roster roster,
             Deployer deployer,
             Departures departures,
@@ -115,13 +124,22 @@ public final class Controller implements Copy.CatalogDuty {
         absences = new Absences(calls, config.timing().replaceAfter());
     }
 
-    public void serve() {
+    /** The supplier gives the latest version of the catalog at which a copy on this server took an order. */
+    public void serve(LongSupplier latestOrder) {
         absences.serve();
         Geography.serve(calls);
-        Reconciliation.serve(calls, view);
+        Rollbacks.serve(calls, view, latestOrder);
         serve(Roster.BEAT, (term, beat) -> {
-            term.reconciliation().hear(beat, () -> term.roster().hear(beat));
-            return term.roster().hear(beat);
+            long since = term.rollbacks().hear(beat, () -> term.roster().hear(beat, beat.version()));
+            return term.roster().hear(beat, since);
+        });
+        serve(MEND, (term, request) -> {
+            new Mending(term.writer(), term.deployer(), calls, leaders).mend(request);
+            return true;
+        });
+        serve(RECOVER, (term, _) -> {
+            term.rollbacks().recover();
+            return true;
         });
         serve(
                 Changes.carrying(DEPLOY),
@@ -145,6 +163,7 @@ public final class Controller implements Copy.CatalogDuty {
                 request -> Subject.connector(request.connector()),
                 (term, request, _) -> term.moves().answer(request));
         serve(CONFIRM, (term, version) -> {
+            Rollbacks.requireWorking(term.writer().committed());
             term.writer().confirm();
             return view.deltaSince(version);
         });
@@ -168,7 +187,10 @@ public final class Controller implements Copy.CatalogDuty {
             term.writer().update(edit -> {
                 Shard shard = edit.base().shards().get(force.shard());
                 if (shard != null) {
-                    List<String> survivors = force.survivors();
+                    // The usual leader stays the first.
+                    List<String> survivors = force.survivors().stream()
+                            .sorted(Comparator.comparingInt(shard.holders()::indexOf))
+                            .toList();
                     Shard recovered = survivors.size() > 1 || shard.holders().containsAll(survivors)
                             ? shard.restingOn(survivors)
                             : shard.startedAfreshOn(edit.base()
@@ -179,9 +201,10 @@ public final class Controller implements Copy.CatalogDuty {
                             survivors.size() > Shard.COPIES
                                     ? recovered.movingTo(survivors.subList(0, Shard.COPIES))
                                     : recovered);
+                    edit.noteRecovered(shard.id());
                 }
             });
-            return true;
+            return term.writer().committed().version();
         });
     }
 
@@ -199,6 +222,7 @@ public final class Controller implements Copy.CatalogDuty {
         serve(
                 Changes.carrying(method),
                 (term, copy) -> told(() -> {
+                    Rollbacks.requireWorking(term.writer().committed());
                     Q request = Codec.read(copy.request(), method.request());
                     Subject subject = subjects.apply(request);
                     Supplier<R> work = () -> answer(method, () -> handler.make(term, request, copy.id()));
@@ -215,6 +239,7 @@ public final class Controller implements Copy.CatalogDuty {
 
     /** A deploy that names no version can make a new connector, or be compared with one that runs. */
     private static ByteString deploy(Term term, Changes.Copy copy) {
+        Rollbacks.requireWorking(term.writer().committed());
         Checked checked = Codec.read(copy.request(), Checked.class);
         Deploy request = checked.request();
         Function<Supplier<Deploy.Reply>, Deploy.Reply> withRoom = work -> answer(
@@ -256,7 +281,7 @@ public final class Controller implements Copy.CatalogDuty {
             try {
                 return Waiting.result(term.threads()
                         .submit(() -> answer(method, () -> {
-                            Waiting.result(term.reconciled());
+                            Waiting.result(term.checkedViews());
                             return handler.apply(term, request);
                         })));
             } catch (RejectedExecutionException e) {
@@ -297,16 +322,21 @@ public final class Controller implements Copy.CatalogDuty {
         Geography geography = new Geography(calls, writer::committed, roster);
         Rollouts rollouts = new Rollouts(writer, calls, leaders, threads);
         Deployer deployer = new Deployer(writer, roster, geography, rollouts);
-        Reconciliation reconciliation = new Reconciliation(writer, view, calls);
-        Repairs repairs = new Repairs(config, writer, roster, reconciliation, calls, leaders, threads);
+        Rollbacks rollbacks = new Rollbacks(
+                config.self().id(),
+                writer,
+                view,
+                calls,
+                () -> group.get().status().members());
+        Repairs repairs = new Repairs(config, writer, roster, calls, leaders, threads);
         Moves moves = new Moves(writer, roster, deployer, rollouts, calls, leaders);
         Balancing balancing = new Balancing(writer, calls, moves, geography, threads);
-        CompletableFuture<Void> reconciled = new CompletableFuture<>();
+        CompletableFuture<Void> checkedViews = new CompletableFuture<>();
         current = new Term(
                 writer,
                 new Changes(writer::update),
-                reconciliation,
-                reconciled,
+                rollbacks,
+                checkedViews,
                 roster,
                 deployer,
                 new Departures(writer, view),
@@ -315,13 +345,19 @@ public final class Controller implements Copy.CatalogDuty {
                 new Restores(writer, roster, deployer, calls, leaders),
                 threads);
         threads.execute(() -> {
-            Waiting.result(reconciled);
+            Waiting.result(checkedViews);
             balancing.run();
         });
         threads.execute(() -> hailTheAbsent(writer, roster));
         threads.execute(() -> {
-            reconciliation.beginTerm();
-            reconciled.complete(null);
+            boolean unlisted =
+                    !view.get().copies(Shard.CATALOG).contains(config.self().id());
+            rollbacks.beginTerm(claims.watchers(Shard.CATALOG));
+            if (unlisted) {
+                // After `recover` has started the catalog here, nobody would ask this server who leads it.
+                view.get().memberIds().forEach(server -> claims.announce(Shard.CATALOG, server));
+            }
+            checkedViews.complete(null);
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
                 absences.tell(writer.committed().copies(Shard.CATALOG), roster::absences);
@@ -348,7 +384,7 @@ public final class Controller implements Copy.CatalogDuty {
     }
 
     private void found(CatalogWriter writer, List<String> founders) {
-        writer.update(edit -> {
+        writer.updateEvenIfStopped(edit -> {
             if (edit.base().version() == 0) {
                 LOG.info("Founding a cluster with {}", founders);
                 edit.nameCluster(UUID.randomUUID().toString());
@@ -360,6 +396,7 @@ public final class Controller implements Copy.CatalogDuty {
     private void review(CatalogWriter writer, Repairs repairs, Deployer deployer) {
         long version = writer.committed().version();
         try {
+            Rollbacks.requireWorking(writer.committed());
             deployer.resume();
             repairs.review();
 

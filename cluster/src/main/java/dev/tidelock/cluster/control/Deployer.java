@@ -174,7 +174,7 @@ final class Deployer {
     }
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
-    void placeAgain(String name, String server) {
+    void placeAgain(String name, @Nullable String server) {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition definition = writer.definition(running.id());
         if (definition == null) {

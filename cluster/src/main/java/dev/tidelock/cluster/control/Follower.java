@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.control;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -26,8 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,9 +65,6 @@ public final class Follower {
     /** Whether this server started with an empty folder, and has not been let in since. */
     private volatile boolean newcomer;
 
-    private volatile boolean admittedOnce;
-    private final long storedVersion;
-
     public Follower(
             MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
         this.config = config;
@@ -79,10 +73,14 @@ public final class Follower {
         this.leaders = leaders;
         this.copies = copies;
         contact = new Contact(calls, view, leaders);
-        storedVersion = view.get().version();
         refreshes = new SharedLook(calls, REFRESH_PATIENCE, this::fetchLatest);
         confirmations = new SharedLook(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
         founding = new Founding(config, transport, calls, view, leaders, this::heartbeat);
+    }
+
+    /** Hears, also before the {@link #start}, of servers that look for their cluster through this one. */
+    public void answerKnocks(Consumer<Server> listener) {
+        founding.serve(listener);
     }
 
     /**
@@ -93,7 +91,6 @@ public final class Follower {
      */
     public void start(Consumer<List<String>> found, Runnable joined) {
         calls.serve(FETCH, version -> version == 0 ? view.sharedDeltaSince(0, 1) : view.deltaSince(version));
-        founding.serve();
         newcomer = !view.known();
         var _ = calls.background(() -> {
             founding.findCluster(sources -> fetchFrom(sources, FETCH_TIMEOUT), found);
@@ -121,7 +118,6 @@ public final class Follower {
                 beat();
                 contact.catalogAnswered();
                 newcomer = false;
-                admittedOnce = true;
                 pause = MIN_RETRY;
             } catch (ClusterException e) {
                 if (e.kind() == ClusterException.Kind.REFUSED) {
@@ -166,14 +162,9 @@ public final class Follower {
         }
         Pace pace = Pace.of(heartbeat(), view.get());
         Deadline rest = Deadline.after(pace.period());
-        long askedNanos = System.nanoTime();
-        update(version -> calls.call(leader, Roster.BEAT, heartbeat(version), pace.timeout()));
-        view.confirm(askedNanos);
+        view.follow(version -> calls.call(leader, Roster.BEAT, heartbeat(version), pace.timeout()));
+        view.confirm();
         Waiting.sleep(rest.left());
-    }
-
-    private void update(LongFunction<ByteString> source) {
-        view.update(config.self().id(), source);
     }
 
     private Roster.Beat heartbeat() {
@@ -184,7 +175,6 @@ public final class Follower {
         return new Roster.Beat(
                 config.self(),
                 version,
-                admittedOnce ? version : storedVersion,
                 newcomer,
                 view.confirmed(),
                 copies.fit(),
@@ -226,18 +216,10 @@ public final class Follower {
     /** Takes the latest catalog that any of the servers has, and returns those that answered. */
     public Set<String> fetchFrom(Collection<String> servers, Duration timeout) {
         return calls.answers(servers, server -> {
-                    update(version -> calls.call(server, FETCH, version, timeout));
+                    view.update(version -> calls.call(server, FETCH, version, timeout));
                     return true;
                 })
                 .keySet();
-    }
-
-    /** As {@link #fetchFrom}, but only from the servers that first pass a test, which may call them. */
-    Set<String> fetchFromEach(Collection<String> servers, Predicate<String> test) {
-        return fetchFrom(
-                Maps.filterValues(calls.answers(servers, test::test), Boolean::booleanValue)
-                        .keySet(),
-                FETCH_TIMEOUT);
     }
 
     /** See {@link dev.tidelock.cluster.Directory#refresh}. */
@@ -254,7 +236,7 @@ public final class Follower {
         String leader = leaders.leader(Shard.CATALOG);
         try {
             if (leader != null) {
-                update(version -> calls.call(leader, Controller.CONFIRM, version, FETCH_TIMEOUT));
+                view.update(version -> calls.call(leader, Controller.CONFIRM, version, FETCH_TIMEOUT));
             }
             return leader != null;
         } catch (ClusterException e) {

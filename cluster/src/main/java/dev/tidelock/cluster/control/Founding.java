@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.MemberConfig;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
@@ -23,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +73,9 @@ final class Founding {
         this.heartbeat = heartbeat;
     }
 
-    void serve() {
+    void serve(Consumer<Server> onKnock) {
         calls.serve(KNOCK, beat -> {
+            onKnock.accept(beat.server());
             if (!beat.server().id().equals(transport.serverId())) {
                 knockers.put(beat.server().id(), beat.version());
             }
@@ -166,9 +167,7 @@ final class Founding {
 
     /** They need not answer, but one that does may know of later copies. */
     private Set<String> members() {
-        return view.get().members().stream()
-                .map(enrolment -> enrolment.server().id())
-                .collect(Collectors.toSet());
+        return Set.copyOf(view.get().memberIds());
     }
 
     /** The founders, and others that have shown that they know more than this server. */

@@ -23,23 +23,11 @@ final class RepairPlan {
 
     private RepairPlan() {}
 
-    /** The ids that no shard has, rising. */
-    static PrimitiveIterator.OfInt freeIds(Catalog catalog) {
+    /** The ids that no shard has, rising. A recovered catalog may have forgotten a shard whose files are still there. */
+    static PrimitiveIterator.OfInt freeIds(Catalog catalog, Attendance attendance) {
         return IntStream.iterate(Shard.CATALOG + 1, id -> id + 1)
-                .filter(id -> catalog.shards().get(id) == null)
+                .filter(id -> catalog.shards().get(id) == null && !attendance.isStored(id))
                 .iterator();
-    }
-
-    /**
-     * A shard is never deleted, but a catalog that was put back may have forgotten it. Founded again on other servers, it would be
-     * empty and have the later terms, so it would win over the true one. A home that has the true one's log prevents that.
-     */
-    static int nextId(PrimitiveIterator.OfInt freeIds, Server home, Attendance attendance) {
-        int id = freeIds.nextInt();
-        while (attendance.isStoredOnlyBeyond(home.id(), id)) {
-            id = freeIds.nextInt();
-        }
-        return id;
     }
 
     /** A shard stays with its site, where connectors were placed, so a server that moves to another leaves it. */
@@ -63,14 +51,14 @@ final class RepairPlan {
         List<Shard> orphans = new ArrayList<>(catalog.dataShards());
         orphans.removeIf(shard -> shard.home() != null || shard.siteDurable());
         CopyPlacer placer = new CopyPlacer(catalog, attendance);
-        PrimitiveIterator.OfInt ids = freeIds(catalog);
+        PrimitiveIterator.OfInt ids = freeIds(catalog, attendance);
         for (Server server : homeless) {
             Optional<Shard> orphan = orphans.stream()
                     .filter(shard -> shard.site().equals(server.site()))
                     .findFirst();
             orphan.ifPresent(orphans::remove);
             edit.put(orphan.map(shard -> shard.withHome(server.id()))
-                    .orElseGet(() -> placer.create(nextId(ids, server, attendance), server, false)));
+                    .orElseGet(() -> placer.create(ids.nextInt(), server, false)));
         }
     }
 

@@ -33,7 +33,6 @@ final class Repairs {
     private final MemberConfig config;
     private final CatalogWriter writer;
     private final Roster roster;
-    private final Reconciliation reconciliation;
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Executor threads;
@@ -43,14 +42,12 @@ final class Repairs {
             MemberConfig config,
             CatalogWriter writer,
             Roster roster,
-            Reconciliation reconciliation,
             Calls calls,
             LeaderCalls leaders,
             Executor threads) {
         this.config = config;
         this.writer = writer;
         this.roster = roster;
-        this.reconciliation = reconciliation;
         this.calls = calls;
         this.leaders = leaders;
         this.threads = threads;
@@ -58,7 +55,7 @@ final class Repairs {
 
     void review() {
         writer.update(this::markAway);
-        if (!gathered(writer.committed()) || reconciliation.expectsRows()) {
+        if (!gathered(writer.committed())) {
             return;
         }
         writer.update(RepairPlan::evict);
@@ -70,10 +67,9 @@ final class Repairs {
         Catalog catalog = writer.committed();
         catalog.shards().stream().filter(Shard::moving).forEach(shard -> {
             var move = new Regrouping.Move(shard.id(), catalog.shards().stamp(shard.id()));
-            // A row that was put back may show a move that has ended, and a leader as old would overwrite the joiner's
-            // copy.
+            // The move may have ended long ago, if the catalog was rolled back. The joiner would then know.
             boolean doubtful =
-                    shard.joiners().stream().filter(shard.target()::contains).anyMatch(reconciliation::awaits);
+                    shard.joiners().stream().filter(shard.target()::contains).anyMatch(catalog.history()::awaits);
             if (!doubtful && underWay.add(move)) {
                 threads.execute(() -> carryOut(shard, move));
             }

@@ -27,8 +27,6 @@ final class Roster implements Attendance {
     /**
      * A heartbeat. The reply is what the sender lacks of the catalog, and is held back for a while if that is nothing.
      *
-     * @param unreported until the sender has been let in, the version with which it started, which a catalog that was put
-     *     back may lack although the sender has heard of a higher one since. Then the same as {@code version}.
      * @param newcomer the sender started with an empty folder, and has not been let in since
      * @param admitted the sender has had a reply since it started
      * @param fit its disk can keep copies
@@ -39,7 +37,6 @@ final class Roster implements Attendance {
     record Beat(
             Server server,
             long version,
-            long unreported,
             boolean newcomer,
             boolean admitted,
             boolean fit,
@@ -69,7 +66,8 @@ final class Roster implements Attendance {
         this.view = view;
     }
 
-    ByteString hear(Beat beat) {
+    /** Answers with the rows that changed after a version. */
+    ByteString hear(Beat beat, long since) {
         Catalog catalog = writer.committed();
         if (catalog.version() == 0) {
             throw Waiting.unavailable("the catalog is being founded");
@@ -90,11 +88,11 @@ final class Roster implements Attendance {
             if (view.get().version() > beat.version()) {
                 Waiting.sleep(pace.delay(beat.server().id(), view.get()));
             }
-            return view.sharedDeltaSince(beat.version(), beat.version() + 1);
+            return view.sharedDeltaSince(since, beat.version() + 1);
         }
         // The sender will delete copies on the strength of this reply.
         writer.confirm();
-        return view.sharedDeltaSince(beat.version(), view.get().version());
+        return view.sharedDeltaSince(since, view.get().version());
     }
 
     private void enrol(Edit edit, Beat beat) {
@@ -190,10 +188,8 @@ final class Roster implements Attendance {
     }
 
     @Override
-    public boolean isStoredOnlyBeyond(String server, int shard) {
-        Heard own = heard.get(server);
-        return (own == null || !own.stored().contains(shard))
-                && heard.values().stream().anyMatch(last -> last.stored().contains(shard));
+    public boolean isStored(int shard) {
+        return heard.values().stream().anyMatch(last -> last.stored().contains(shard));
     }
 
     /** Whether each member has said in this term what it stores, or has had the time to. */

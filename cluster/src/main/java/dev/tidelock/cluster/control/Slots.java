@@ -35,7 +35,7 @@ final class Slots {
         this.catalog = catalog;
         this.roster = roster;
         offerExisting(replacing, remoteSites);
-        PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog);
+        PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog, roster);
         rules.stream()
                 .filter(rule -> rule.durability() != null)
                 .map(PlacementRule::site)
@@ -162,7 +162,7 @@ final class Slots {
         Staffing staffing = new Staffing(catalog);
         for (Server server : there) {
             if (!homes.contains(server.id()) && !staffing.inReserve(server.id()) && roster.present(server.id())) {
-                int id = RepairPlan.nextId(ids, server, roster);
+                int id = ids.nextInt();
                 unmade.put(id, server);
                 offered.add(new ShardSlot(id, site, server.machine(), true, 0));
             }

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,13 @@ public final class Copies {
     private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
 
-    /** Those of {@link #stored} that only a catalog from before them denies this server. */
+    /** Those of {@link #stored} that the catalog denies this server, and is not known to have taken from it. */
     private final Set<Integer> setAside = ConcurrentHashMap.newKeySet();
 
+    /** By shard, the version of the latest view that gave this server a copy. */
+    private final Map<Integer, Long> assignedAt = new ConcurrentHashMap<>();
+
     private final Fitness fitness;
-    private final Tenures tenures;
     private final DataFolder folder;
 
     public Copies(
@@ -56,11 +60,10 @@ public final class Copies {
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty,
-            Copy.CatchUp catchUp) {
+            IntPredicate cleared) {
         this.self = transport.serverId();
         this.replication = replication;
         fitness = new Fitness(folder);
-        tenures = new Tenures(self, folder);
         this.folder = folder;
         this.context = new Copy.Context(
                 transport.loop(),
@@ -70,7 +73,7 @@ public final class Copies {
                 new Frames(transport, leaders, running::get, tally),
                 tally,
                 duty,
-                catchUp);
+                cleared);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 
@@ -137,6 +140,24 @@ public final class Copies {
                 .toList();
     }
 
+    /** The latest version of the catalog at which a copy here took an order. */
+    public long latestOrder() {
+        return all().stream().mapToLong(Copy::latestOrder).max().orElse(0);
+    }
+
+    /** See {@link Copy#reviewService}. */
+    public void reviewService() {
+        all().forEach(Copy::reviewService);
+    }
+
+    /** Stops every copy, and keeps the files. */
+    void closeAll() {
+        all().forEach(copy -> copy.group().close());
+        running.clear();
+        failed.clear();
+        assignedAt.clear();
+    }
+
     boolean anyFailed() {
         return !failed.isEmpty();
     }
@@ -157,7 +178,13 @@ public final class Copies {
                 .filter(shard -> shard.holders().contains(self) && (recent || !shard.isOnlyOn(self)))
                 // A member that has lost its disk must also hear from those that may have joined since.
                 .forEach(shard -> start(shard.id(), shard.copies().contains(self) ? shard.holders() : shard.copies()));
-        tenures.review(catalog, confirmed, stored);
+    }
+
+    /** Notes which copies a view gives this server. Only a catalog that has had that view can take them away. */
+    void noteAssigned(Catalog catalog) {
+        catalog.shards().stream()
+                .filter(shard -> shard.holders().contains(self))
+                .forEach(shard -> assignedAt.put(shard.id(), catalog.version()));
     }
 
     /** A copy that joins starts empty, since the one that was set aside may be of another history. */
@@ -173,7 +200,7 @@ public final class Copies {
         setAside.remove(shard);
     }
 
-    void start(int shard, Collection<String> members) {
+    synchronized void start(int shard, Collection<String> members) {
         Failure failure = failed.get(shard);
         if (running.containsKey(shard) || (failure != null && !failure.retry().passed())) {
             return;
@@ -202,12 +229,15 @@ public final class Copies {
         for (int shard : moved) {
             Copy copy = running.remove(shard);
             failed.remove(shard);
-            if (tenures.isKnownTo(catalog, shard)) {
+            long assigned = assignedAt.getOrDefault(shard, 0L);
+            History history = catalog.history();
+            // A copy that `recover` gave up may have records that no other has.
+            if (assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)) {
                 LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
                 replication.destroyGroup(Copy.groupId(shard));
                 stored.remove(shard);
             } else if (setAside.add(shard)) {
-                LOG.warn("Keeping the copy of {} for a later catalog, since this one is older", Shard.label(shard));
+                LOG.warn("Keeping the copy of {} unused, since it may hold what the others lack", Shard.label(shard));
                 if (copy != null) {
                     copy.group().close();
                 }

@@ -1,9 +1,11 @@
 package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.LocalCopy;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
@@ -18,10 +20,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,14 +43,7 @@ public final class Copy implements LocalCopy {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
     }
 
-    /**
-     * Takes later views from a shard's copies and the catalog's, until enough have answered or it is no longer wanted. It does not
-     * block, and goes on in the caller's thread if the view is recent enough already.
-     */
-    public interface CatchUp {
-        void from(int shard, BooleanSupplier wanted, Runnable then);
-    }
-
+    /** @param cleared whether a shard may serve by the view, as {@link dev.tidelock.cluster.control.StartCheck} decides */
     record Context(
             Loop loop,
             Path folder,
@@ -55,7 +52,7 @@ public final class Copy implements LocalCopy {
             Frames frames,
             Tally tally,
             CatalogDuty duty,
-            CatchUp catchUp) {}
+            IntPredicate cleared) {}
 
     private final int shard;
     private final Context context;
@@ -67,10 +64,12 @@ public final class Copy implements LocalCopy {
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
-    private volatile boolean takingBearings;
+    private final EngineTerms terms = new EngineTerms();
 
-    /** The term in which a leader that serves is taking its bearings again, or 0. */
-    private volatile long retakingTerm;
+    /** Evidence that the shard has lost records, and the version of the view when it was seen. */
+    private record Rollback(String reason, long version) {}
+
+    private volatile @Nullable Rollback rollback;
 
     Copy(int shard, Context context) {
         this.shard = shard;
@@ -79,7 +78,7 @@ public final class Copy implements LocalCopy {
                 ? new CatalogMachine(context.view(), new CatalogTerms())
                 : new ShardMachine(
                         shard,
-                        new EngineTerms(),
+                        terms,
                         feeds,
                         new OverflowFiles(
                                 shard, context.folder(), () -> heapShare().mostInHeapBytes()));
@@ -193,22 +192,48 @@ public final class Copy implements LocalCopy {
         }
     }
 
-    /** From the steward's thread, now and then. A leader may outlast a pause, and then has no recent view to pass on. */
-    void keepBearings() {
-        EngineHost current = host();
-        if (current != null && current.term() != retakingTerm) {
-            retakingTerm = current.term();
-            context.catchUp().from(shard, () -> current.equals(host()), () -> retakingTerm = 0);
+    /** On a leader, starts or stops serving, as the view now demands. Any thread may call, and the steward's does now and then. */
+    void reviewService() {
+        EngineHost leader = terms.latest();
+        if (leader == null
+                || !(machine instanceof ShardMachine data)
+                || !context.cleared().test(shard)) {
+            return;
+        }
+        // The view is read first, so that the shard has all that the view says of it.
+        Catalog catalog = context.view().get();
+        terms.review(leader, data.holdings(), catalog);
+    }
+
+    /**
+     * Stops the shard until an operator recovers it, unless one has done so since the connector last changed. Any thread may call.
+     *
+     * @param why what shows that the shard has lost records of the connector, in words that follow "since"
+     */
+    void stop(String connector, String why) {
+        Catalog catalog = context.view().get();
+        if (whyStopped() == null && !Losses.isAccepted(shard, connector, catalog)) {
+            LOG.error("Stopping shard {}, since {}", shard, why);
+            rollback = new Rollback(why, catalog.version());
         }
     }
 
-    /** At the start of a term, and now and then, since the view may have been an old one too. */
-    void reviewStrays() {
-        EngineHost current = host();
-        Catalog catalog = context.view().get();
-        if (current != null && machine instanceof ShardMachine data) {
-            Strays.review(current, data.holdings(), catalog);
+    private @Nullable String whyStopped() {
+        if (machine instanceof CatalogMachine log) {
+            return log.catalog().whyStopped();
         }
+        Rollback seen = rollback;
+        if (seen == null) {
+            return null;
+        }
+        History history = context.view().get().history();
+        return history.contains(seen.version()) && history.recoveredAt(shard) <= seen.version() ? seen.reason() : null;
+    }
+
+    long latestOrder() {
+        return machine instanceof ShardMachine data
+                ? data.holdings().fences().values().stream().reduce(0L, Math::max)
+                : 0;
     }
 
     List<StoredPart> parts() {
@@ -239,14 +264,24 @@ public final class Copy implements LocalCopy {
             return CopyReport.idle(shard, "its log to be read");
         }
         GroupStatus status = group().status();
-        boolean serving = leading && !broken && status.role() == GroupStatus.Role.LEADER;
+        boolean elected = status.role() == GroupStatus.Role.LEADER;
+        String stopped = elected ? whyStopped() : null;
+        boolean serving = leading && !broken && elected && stopped == null;
         // The view is read first, so that the shard has all that the view says of it.
         Catalog catalog = context.view().get();
         String waitingFor = serving && machine instanceof ShardMachine data
                 ? Losses.waitingFor(shard, data.holdings(), catalog)
                 : status.waitingFor();
-        if (status.role() == GroupStatus.Role.LEADER && takingBearings) {
-            waitingFor = "most of the catalog's servers to answer, since its folder may be from a backup";
+        CopyReport.Stop stop = null;
+        if (status.role() == GroupStatus.Role.STRANDED) {
+            stop = status.stop() == GroupStatus.Stop.FORKED ? CopyReport.Stop.FORKED : CopyReport.Stop.INCOMPLETE;
+            waitingFor += "; put the right files back, or run `recover`";
+        } else if (stopped != null) {
+            stop = CopyReport.Stop.ROLLED_BACK;
+            waitingFor = CopyReport.operator(stopped);
+        } else if (elected && shard != Shard.CATALOG && !context.cleared().test(shard)) {
+            stop = CopyReport.Stop.UNCLEARED;
+            waitingFor = "most of the catalog's servers to confirm its parts, since all its copies have restarted";
         }
         EngineHost current = host();
         if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
@@ -264,7 +299,7 @@ public final class Copy implements LocalCopy {
                 status.members(),
                 lagging,
                 status.logBytes(),
-                status.role() == GroupStatus.Role.STRANDED,
+                stop,
                 broken ? "a new leader, since the engine failed" : waitingFor);
     }
 
@@ -308,26 +343,59 @@ public final class Copy implements LocalCopy {
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             waiting = next;
-            takingBearings = true;
-            context.catchUp().from(shard, () -> next.equals(waiting), () -> serve(next));
+            reviewService();
         }
 
-        private synchronized void serve(EngineHost next) {
-            if (next.equals(waiting)) {
-                waiting = null;
-                takingBearings = false;
-                host = next;
-                reviewStrays();
-                elected(next.term());
-                next.start();
+        @Nullable
+        EngineHost latest() {
+            EngineHost next = waiting;
+            return next == null ? host() : next;
+        }
+
+        /** The holdings were read while {@code leader} led. */
+        synchronized void review(EngineHost leader, ShardMachine.Holdings holdings, Catalog catalog) {
+            if (!leader.equals(latest())) {
+                return;
             }
+            if (whyStopped() != null) {
+                if (leader.equals(host)) {
+                    // A new engine needs a new term, whose leader then waits.
+                    broke(leader);
+                    leader.end();
+                }
+            } else if (missed(holdings, catalog).isPresent()) {
+                stopIfStillMissed(leader, catalog);
+            } else {
+                Strays.review(leader, holdings, catalog);
+                if (leader.equals(waiting)) {
+                    host = leader;
+                    waiting = null;
+                    elected(leader.term());
+                    leader.start();
+                }
+            }
+        }
+
+        /** A deposed leader lacks its successor's orders too. Only one that commits after it has read the view is sure. */
+        private void stopIfStillMissed(EngineHost leader, Catalog catalog) {
+            var _ = group.thenAccept(started -> started.append(leader.term(), new byte[0], committed -> {
+                if (committed && machine instanceof ShardMachine data) {
+                    missed(data.holdings(), catalog)
+                            .ifPresent(name -> stop(name, "the catalog knows of a later state of " + name));
+                }
+            }));
+        }
+
+        private Optional<String> missed(ShardMachine.Holdings holdings, Catalog catalog) {
+            return Losses.rolledBack(shard, holdings, catalog)
+                    .filter(connector -> !Losses.isAccepted(shard, connector, catalog))
+                    .findFirst();
         }
 
         @Override
         public synchronized void ended() {
             EngineHost last = waiting == null ? host : waiting;
             waiting = null;
-            takingBearings = false;
             host = null;
             deposed();
             if (last != null) {
@@ -344,6 +412,7 @@ public final class Copy implements LocalCopy {
                 others.reversed().stream()
                         .map(context.view().get()::server)
                         .filter(Objects::nonNull)
+                        .filter(Server::hasAddresses)
                         .forEach(current::announceSuccessor);
             }
         }

@@ -141,6 +141,14 @@ public final class Leaders {
         return lastAnnouncer;
     }
 
+    /** The servers that have lately asked who leads the shard. */
+    public List<String> watchers(int shard) {
+        return watchers.keySet().stream()
+                .filter(watcher -> watcher.shard() == shard)
+                .map(Watcher::server)
+                .toList();
+    }
+
     public void doubt(int shard) {
         Belief belief = belief(shard);
         long now = System.nanoTime();
@@ -159,9 +167,7 @@ public final class Leaders {
             audience.addAll(holders(catalog, neighbour));
             doubt(neighbour);
         }
-        watchers.keySet().stream()
-                .filter(watcher -> watcher.shard() == shard)
-                .forEach(watcher -> audience.add(watcher.server()));
+        audience.addAll(watchers(shard));
         audience.forEach(server -> announce(shard, server));
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.Multimaps;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -7,11 +8,11 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.StoredPart;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a shard with what the catalog says that it holds. Only that can show a loss that all its copies share. */
@@ -43,9 +44,30 @@ final class Losses {
         };
     }
 
+    /** The connectors about which the shard has missed an order that the catalog has seen it obey. */
+    static Stream<String> rolledBack(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        return Stream.concat(
+                // A part that was lost at a recovery stays so through later orders, which the shard has not missed.
+                lost(shard, holdings, catalog).stream()
+                        .filter(name -> catalog.requireDeployed(name).layout().id()
+                                > Math.min(
+                                        holdings.fence(name), catalog.history().recoveredAt(shard))),
+                Strays.missedOrders(shard, holdings, catalog).stream()
+                        .filter(order -> order.action() != Strays.Action.RETIRE)
+                        // Of a part that a recovered catalog never knew, the shard has missed nothing.
+                        .filter(order -> catalog.history().contains(order.part().deployment())
+                                || order.part().deployment() > catalog.history().recoveredAt(Shard.CATALOG))
+                        .map(order -> order.part().connector()));
+    }
+
+    /** Whether an operator has had the shard go on since the connector last changed. */
+    static boolean isAccepted(int shard, String connector, Catalog catalog) {
+        return catalog.history().recoveredAt(shard)
+                >= Math.max(1, catalog.deployments().stamp(connector));
+    }
+
     /** For a shard's leader: what it waits for, or null if it has the parts that should run there and none that is newer. */
     static @Nullable String waitingFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
-        Set<String> present = new HashSet<>();
         Set<String> unknown = new TreeSet<>();
         for (StoredPart part : holdings.parts()) {
             String name = part.connector();
@@ -53,9 +75,10 @@ final class Losses {
             if (part.state() == StoredPart.State.IDLE || holdings.fence(name) > catalog.version()) {
                 continue;
             }
-            if (deployment != null && Strays.shouldRun(shard, part, deployment)) {
-                present.add(name);
-            } else if (deployment == null || (deployment.stage().settled() && !Strays.isSuperseded(part, deployment))) {
+            if (deployment == null
+                    || (deployment.stage().settled()
+                            && !Strays.shouldRun(shard, part, deployment)
+                            && !Strays.isSuperseded(part, deployment))) {
                 unknown.add(name);
             }
         }
@@ -63,18 +86,26 @@ final class Losses {
             return "an operator to put back a later catalog, since this one has lost track of " + names(unknown)
                     + "; or to undeploy what it lists of them and deploy them again, which gives up what they hold";
         }
-        // An order that the view does not know of yet may have removed a part.
-        List<String> lost = catalog.deployments().stream()
-                .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
-                        && deployment.layout().shards().contains(shard)
-                        && !present.contains(deployment.name())
-                        && holdings.fence(deployment.name()) <= catalog.version())
-                .map(Deployment::name)
-                .toList();
+        List<String> lost = lost(shard, holdings, catalog);
         return lost.isEmpty()
                 ? null
                 : "an operator to undeploy " + names(lost)
                         + ", whose state on this shard is lost (with --force, if need be)";
+    }
+
+    /** The connectors of which a part should run on the shard, and is not there. */
+    private static List<String> lost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        var parts = Multimaps.index(holdings.parts(), StoredPart::connector);
+        return catalog.deployments().stream()
+                .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
+                        && deployment.layout().shards().contains(shard)
+                        && parts.get(deployment.name()).stream()
+                                .noneMatch(part -> part.state() != StoredPart.State.IDLE
+                                        && Strays.shouldRun(shard, part, deployment))
+                        // An order that the view does not know of yet may have removed a part.
+                        && holdings.fence(deployment.name()) <= catalog.version())
+                .map(Deployment::name)
+                .toList();
     }
 
     static String waitingForOutOfStep(List<String> connectors) {

@@ -24,6 +24,10 @@ public final class Regrouping {
     public static final Method<Move, Boolean> MOVE = new Method<>("regroup", Move.class, Boolean.class);
     public static final Method<Force, Boolean> FORCE = new Method<>("force", Force.class, Boolean.class);
 
+    /** Starts an empty copy of the catalog, none of whose servers is left. It then waits to be forced. */
+    public static final Method<Boolean, Boolean> START_CATALOG =
+            new Method<>("start-catalog", Boolean.class, Boolean.class);
+
     private final String self;
     private final Copies copies;
     private final CatalogView view;
@@ -36,6 +40,11 @@ public final class Regrouping {
 
     public void serve(Calls calls) {
         calls.serve(MOVE, this::move);
+        calls.serve(START_CATALOG, _ -> {
+            view.doubt();
+            copies.start(Shard.CATALOG, List.of(self));
+            return true;
+        });
         calls.serve(FORCE, force -> {
             if (force.shard() == Shard.CATALOG) {
                 view.doubt();

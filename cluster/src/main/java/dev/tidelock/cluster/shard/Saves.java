@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.DataFolder;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,14 +60,14 @@ final class Saves {
                 || (news && (savedVersion == 0 || hasNewDuties(catalog)));
     }
 
-    /** A part that has left counts too, or a copy that is put back would run it again. */
+    /** A part that has left counts too, and on the catalog's servers every part does, or a copy that is put back would run it again. */
     private boolean changesParts(Catalog catalog) {
         return catalog.deployments().rows().values().stream()
                 .filter(row -> row.stamp() > seen.version())
                 .map(row -> row.value())
                 .flatMap(now -> Stream.concat(
                         Stream.of(now), Stream.ofNullable(seen.deployments().get(now.name()))))
-                .flatMap(deployment -> deployment.layout().shards().stream())
+                .flatMap(deployment -> Stream.concat(Stream.of(Shard.CATALOG), deployment.layout().shards().stream()))
                 .anyMatch(shard -> catalog.copies(shard).contains(self));
     }
 

@@ -47,9 +47,13 @@ public final class Steward implements AutoCloseable {
     private volatile boolean housed;
     private volatile boolean begun;
 
-    // Owned by the thread.
-    private final Saves saves;
+    /** Held for each round. */
+    private final Object working = new Object();
+
+    // Guarded by working.
+    private Saves saves;
     private final Set<Integer> forgotten = new HashSet<>();
+    private boolean sealed;
     private long assignedVersion;
     private boolean assignedConfirmed;
     private Deadline chores = Deadline.after(Duration.ZERO);
@@ -98,15 +102,26 @@ public final class Steward implements AutoCloseable {
         wake.release();
     }
 
+    /** Stops the copies and forgets the view, which are another cluster's. Copies start again as the next view names them. */
+    public void leaveCluster() {
+        synchronized (working) {
+            copies.closeAll();
+            view.clear();
+            saves = new Saves(self, view.get(), System::nanoTime);
+            assignedVersion = 0;
+        }
+    }
+
     private synchronized void learnAddresses() {
         Catalog catalog = view.get();
         if (addressedVersion == 0 && view.known()) {
             transport.setClusterId(catalog.clusterId());
             copies.setClusterId(catalog.clusterId());
+            copies.noteAssigned(catalog);
         }
-        long shared = catalog.lastSharedWith(addressedVersion).isPresent() ? 0 : addressedVersion;
+        long shared = catalog.history().contains(addressedVersion) ? addressedVersion : 0;
         catalog.servers().rows().forEach((id, row) -> {
-            if (row.stamp() > shared && !id.equals(self)) {
+            if (row.stamp() > shared && !id.equals(self) && row.value().server().hasAddresses()) {
                 transport.setAddress(id, row.value().server().peer());
             }
         });
@@ -116,7 +131,9 @@ public final class Steward implements AutoCloseable {
     private void run() {
         while (!closed) {
             try {
-                round();
+                synchronized (working) {
+                    round();
+                }
             } catch (RuntimeException e) {
                 LOG.error("Could not look after this server's copies", e);
             }
@@ -144,15 +161,18 @@ public final class Steward implements AutoCloseable {
         }
         boolean choresDue = chores.passed();
         boolean news = catalog.version() != assignedVersion || confirmed != assignedConfirmed;
-        boolean mends = confirmed && folder.isPutBack() && !copies.stored().isEmpty() && (news || choresDue);
-        if (saves.isDue(catalog, !copies.stored().isEmpty()) || mends) {
-            save(catalog, mends);
+        if (!sealed && choresDue) {
+            seal();
+        }
+        if (saves.isDue(catalog, !copies.stored().isEmpty())) {
+            save(catalog);
         }
         if (news || (choresDue && copies.anyFailed())) {
             if (confirmed) {
                 copies.destroyUnassigned(catalog);
                 reportForgotten(catalog);
             }
+            copies.noteAssigned(catalog);
             copies.startAssigned(catalog, confirmed);
             copies.all().forEach(Copy::shareHeap);
             Commons.OF_PROCESS.setConnectorBytes(new Footprint(catalog).on(self));
@@ -170,8 +190,7 @@ public final class Steward implements AutoCloseable {
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
-            copies.all().forEach(Copy::keepBearings);
-            copies.all().forEach(Copy::reviewStrays);
+            copies.reviewService();
         }
         handovers.review(catalog);
         begun = true;
@@ -180,17 +199,24 @@ public final class Steward implements AutoCloseable {
     private void reportForgotten(Catalog catalog) {
         for (int shard : copies.stored()) {
             if (catalog.shards().get(shard) == null && forgotten.add(shard)) {
-                LOG.warn("Keeping the copy of {} for a later catalog, since this one lacks it", Shard.label(shard));
+                LOG.warn("Keeping the copy of {} unused, since the catalog lacks that shard", Shard.label(shard));
             }
         }
     }
 
-    private void save(Catalog catalog, boolean confirms) {
+    /** A server that has joined its cluster has left quarantine, so its folder is no mere copy. */
+    private void seal() {
+        try {
+            folder.accept();
+            sealed = true;
+        } catch (IOException e) {
+            LOG.debug("Could not seal the data folder yet: {}", e.toString());
+        }
+    }
+
+    private void save(Catalog catalog) {
         try {
             saves.save(catalog, folder);
-            if (confirms) {
-                folder.confirm();
-            }
         } catch (IOException e) {
             LOG.warn("Could not save the catalog: {}", e.toString());
         }
@@ -241,6 +267,6 @@ public final class Steward implements AutoCloseable {
         wake.release();
         Uninterruptibles.joinUninterruptibly(thread);
         handovers.handOverAll(view.get());
-        save(view.get(), false);
+        save(view.get());
     }
 }

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a shard's parts the orders that its log has missed, since it was put back from a backup or recovered. A part that
+ * Gives a shard's parts the orders that its log has missed, once an operator has had it go on. A part that
  * has left the shard or been replaced is frozen and kept, for it may be the last of its kind. One that was caught in a
  * change that was then refused runs again. One that an undeploy has left frozen is retired, which 0.2.0 did not do with heavy ones.
  */

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalogs;
@@ -17,46 +18,27 @@ class CensusTest {
     private static final Shard SHARD = Shard.of(1, "a", false, "s0", NEW);
 
     @Test
-    void aCopyFromAfterTheLeadersBackupIsTheOneToRecoverFrom() {
-        assertThat(census(OLD, 100).laterThanOldFolders(SHARD)).containsExactly("s3");
-    }
-
-    @Test
-    void anEmptyCopyIsNotLater() {
-        assertThat(census(OLD, 0).laterThanOldFolders(SHARD)).isEmpty();
-    }
-
-    @Test
-    void norIsOneThatARecoveryHasGivenUp() {
-        assertThat(census(List.of("s0", "s1"), 100).laterThanOldFolders(SHARD)).isEmpty();
-    }
-
-    @Test
-    void norIsAnyWhileTheMemberThatTheCatalogLacksHasKeptItsCopy() {
-        assertThat(census(OLD, 100, survey(false, List.of(), 0)).laterThanOldFolders(SHARD))
-                .isEmpty();
-    }
-
-    @Test
-    void norWhileThatMemberIsSilentAndMayHaveKeptIt() {
-        Census census = new Census(
-                Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)),
-                Map.of("s0", survey(true, OLD, 100), "s1", survey(false, OLD, 100), "s3", survey(false, NEW, 100)));
-        assertThat(census.laterThanOldFolders(SHARD)).isEmpty();
-    }
-
-    @Test
-    void twoLaterCopiesAreTheOnesToRecoverFromThoughNobodyLeads() {
-        Census census = leaderless(List.of("s0", "s2", "s4"), NEW, NEW);
-        assertThat(census.hasOutdatedMembers(SHARD)).isTrue();
-        assertThat(census.laterThanOldFolders(SHARD)).containsExactly("s1", "s3");
-    }
-
-    @Test
-    void oneCopyThatAgreesWithAnOldCatalogNeitherBarsARecoveryNorWinsIt() {
+    void aLogThatNamesOtherCopiesThanTheCatalogNeedsRecoveryWithAllOfThem() {
         Census census = leaderless(OLD, OLD, NEW);
-        assertThat(census.hasOutdatedMembers(SHARD)).isTrue();
-        assertThat(census.laterThanOldFolders(SHARD)).isEmpty();
+
+        assertThat(RecoveryPlan.isNeeded(SHARD, census)).isTrue();
+        assertThat(RecoveryPlan.of(SHARD, census, "s3").kept()).containsExactly("s3", "s0", "s1");
+    }
+
+    @Test
+    void anElectionNeedsNoRecovery() {
+        assertThat(RecoveryPlan.isNeeded(SHARD, leaderless(NEW, NEW, NEW))).isFalse();
+    }
+
+    @Test
+    void onlyAnOperatorChoosesBetweenHistories() {
+        var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null);
+        var survey = new Queries.Survey(List.of(copy), List.of(), List.of(), null, "0.3.0");
+        var census = new Census(
+                Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
+
+        assertThatThrownBy(() -> RecoveryPlan.of(SHARD, census)).hasMessageContaining("--shard 1 --from");
+        assertThat(RecoveryPlan.of(SHARD, census, "s1").kept()).containsExactly("s1", "s0");
     }
 
     @Test
@@ -81,23 +63,8 @@ class CensusTest {
                         "s4", none));
     }
 
-    private static Census census(List<String> leadersMembers, long thirdLogBytes) {
-        return census(
-                leadersMembers, thirdLogBytes, new Queries.Survey(List.of(), List.of(), List.of(), null, "0.3.0"));
-    }
-
-    private static Census census(List<String> leadersMembers, long thirdLogBytes, Queries.Survey dropped) {
-        return new Census(
-                Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)),
-                Map.of(
-                        "s0", survey(true, leadersMembers, 100),
-                        "s1", survey(false, leadersMembers, 100),
-                        "s2", dropped,
-                        "s3", survey(false, NEW, thirdLogBytes)));
-    }
-
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
-        var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, false, null);
+        var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null);
         return new Queries.Survey(List.of(copy), List.of(), List.of(), null, "0.3.0");
     }
 }

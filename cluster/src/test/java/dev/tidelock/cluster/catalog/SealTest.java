@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What does not make a folder look put back. {@code RestoreTest} has what does. */
+/** What does not make a folder look put back. {@code AdoptTest} has what does. */
 class SealTest {
     @TempDir
     Path directory;
@@ -19,7 +19,7 @@ class SealTest {
     void runOnce() throws IOException {
         try (var folder = new DataFolder(directory, "s0")) {
             folder.save(Catalogs.crowd(3));
-            folder.confirm();
+            folder.accept();
         }
     }
 
@@ -32,14 +32,16 @@ class SealTest {
 
     @Test
     void anUpgrade() throws IOException {
-        Files.delete(directory.resolve("catalog.seal"));
+        try (var seals = Files.newDirectoryStream(directory, "seal-*")) {
+            Files.delete(seals.iterator().next());
+        }
         assertThat(isPutBack()).isFalse();
     }
 
     private boolean isPutBack() throws IOException {
         try (var folder = new DataFolder(directory, "s0")) {
             assertThat(folder.load().version()).isPositive();
-            return folder.isPutBack();
+            return folder.isCopy();
         }
     }
 }

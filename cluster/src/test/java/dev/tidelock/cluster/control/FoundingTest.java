@@ -56,9 +56,7 @@ class FoundingTest {
             founding.findCluster(
                     sources -> {
                         if (sources.contains("well")) {
-                            view.update(
-                                    config.self().id(),
-                                    _ -> Codec.pack(edit.entry().delta()));
+                            view.update(_ -> Codec.pack(edit.entry().delta()));
                         }
                         return sources;
                     },

@@ -1,5 +1,6 @@
 package dev.tidelock.net.tcp;
 
+import dev.tidelock.net.Greeting;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -10,6 +11,10 @@ import java.util.function.Consumer;
 /** A connection that only learns which server is at an address. */
 final class Inquiry extends Connection {
     final CompletableFuture<String> serverId = new CompletableFuture<>();
+
+    /** Completes even if the server is in another cluster. */
+    final CompletableFuture<Greeting> greeting = new CompletableFuture<>();
+
     private final String address;
     private final Consumer<String> onAnswer;
 
@@ -26,6 +31,7 @@ final class Inquiry extends Connection {
 
     @Override
     void greeted(Hello hello) throws IOException {
+        greeting.complete(new Greeting(hello.clusterId(), hello.serverId()));
         hello.requireCluster(transport.clusterId());
         onAnswer.accept(hello.serverId());
         serverId.complete(hello.serverId());
@@ -39,6 +45,8 @@ final class Inquiry extends Connection {
 
     @Override
     void ended(String reason) {
-        serverId.completeExceptionally(new IOException("cannot reach " + address + ": " + reason));
+        var failure = new IOException("cannot reach " + address + ": " + reason);
+        greeting.completeExceptionally(failure);
+        serverId.completeExceptionally(failure);
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import dev.tidelock.net.Greeting;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.net.StallLog;
@@ -52,6 +53,7 @@ public final class NettyTransport implements Transport {
     private final long run = new SecureRandom().nextLong();
     private final WakingClock clock;
     private final Runnable stopTicking;
+    private final List<Consumer<Greeting>> strangerListeners = new CopyOnWriteArrayList<>();
     private volatile String clusterId;
     private volatile boolean closed;
     private long collectedMillis = StallLog.collectingMillis();
@@ -129,6 +131,22 @@ public final class NettyTransport implements Transport {
         var inquiry = new Inquiry(this, address, timeout, id -> setAddress(id, address));
         dial(address, inquiry);
         return inquiry.serverId;
+    }
+
+    @Override
+    public CompletableFuture<Greeting> inquire(String address, Duration timeout) {
+        var inquiry = new Inquiry(this, address, timeout, _ -> {});
+        dial(address, inquiry);
+        return inquiry.greeting;
+    }
+
+    @Override
+    public void onStranger(Consumer<Greeting> listener) {
+        strangerListeners.add(listener);
+    }
+
+    void refused(Hello hello) {
+        strangerListeners.forEach(listener -> listener.accept(new Greeting(hello.clusterId(), hello.serverId())));
     }
 
     @Override

@@ -60,6 +60,9 @@ final class PeerConnection extends Connection {
         } else if (hello.losses() == Hello.ONLY_ASKING || !hello.suits(transport.clusterId())) {
             // Answered even if the clusters differ, so that the dialler can say so and hang up.
             sayHello(Hello.ONLY_ASKING);
+            if (hello.losses() != Hello.ONLY_ASKING) {
+                transport.refused(hello);
+            }
         } else if (!hello.target().isEmpty() && !hello.target().equals(transport.serverId())) {
             Relay.open(this, hello);
         } else {

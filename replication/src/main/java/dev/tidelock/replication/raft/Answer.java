@@ -46,7 +46,7 @@ public record Answer(
     }
 
     private boolean isAmbiguousBeside(Answer other) {
-        boolean onlyOnePutBack = Census.STOPS_WHEN_PUT_BACK && putBack && !other.putBack && !other.history.isEmpty();
+        boolean onlyOnePutBack = putBack && !other.putBack && !other.history.isEmpty();
         return history.isUnmarked() && (onlyOnePutBack || history.predates(other.history));
     }
 

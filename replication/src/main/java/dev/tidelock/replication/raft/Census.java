@@ -22,8 +22,6 @@ import java.util.TreeSet;
  * that, so some answer shows it and the questions move on.
  */
 final class Census {
-    static final boolean STOPS_WHEN_PUT_BACK = false;
-
     private final String self;
     private final List<String> expected;
     private final boolean forced;
@@ -124,7 +122,7 @@ final class Census {
             return Optional.of(Stop.FORKED);
         } else if (isDamaged()) {
             return Optional.of(Stop.DAMAGED);
-        } else if (STOPS_WHEN_PUT_BACK && isPutBack()) {
+        } else if (isPutBack()) {
             return Optional.of(Stop.PUT_BACK);
         }
         return reaches(committed) ? Optional.empty() : Optional.of(Stop.BEHIND);

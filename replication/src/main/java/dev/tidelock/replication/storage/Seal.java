@@ -38,7 +38,7 @@ public final class Seal {
     }
 
     /** Makes the folder count as a copy until the next {@link #write}. */
-    static void invalidate(Disk disk, Path directory) throws IOException {
+    public static void invalidate(Disk disk, Path directory) throws IOException {
         disk.replace(directory.resolve(PREFIX + "broken"), new byte[0]);
     }
 

@@ -93,6 +93,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("restore-load", onBackups(Restore.Piece.class, AdminApi::load)),
                 Map.entry("restore-finish", onBackups(Restore.class, BackupAdmin::finish)),
                 Map.entry("restore-abandon", onBackups(Restore.Abandon.class, BackupAdmin::abandon)),
+                Map.entry("adopt", onCluster(Membership.Adopt.class, ClusterAdmin::adopt)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
                 Map.entry("balancer", onCluster(Balance.class, ClusterAdmin::balance)));
     }

@@ -114,7 +114,8 @@ final class Errand {
     private void send(Route route) {
         Server leader = ports.leader(route.shard());
         if (leader == null) {
-            obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach";
+            obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach"
+                    + ", or is stopped; `status` says why";
             var _ = ports.awaitLeader(route.shard(), "").thenRunAsync(this::locate, thread);
             return;
         }

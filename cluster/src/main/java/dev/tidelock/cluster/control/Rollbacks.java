@@ -1,0 +1,215 @@
+package dev.tidelock.cluster.control;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.History;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.shard.CopyReport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the catalog's log with the servers' views, for one term of its leader. A view holds only what has committed, so one
+ * that the log's {@link History} lacks shows that the log was rolled back. The catalog then stops: it changes nothing and confirms no
+ * view, so no copy is deleted either. Only {@code recover} and {@code adopt} take rows from views.
+ */
+final class Rollbacks {
+    private static final Logger LOG = LoggerFactory.getLogger(Rollbacks.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /**
+     * How far a server knows the catalog to have got.
+     *
+     * @param view the version of its view
+     * @param order the latest version at which one of its copies took an order
+     */
+    record Versions(long view, long order) {}
+
+    private static final Method<Boolean, Versions> VERSIONS = new Method<>("versions", Boolean.class, Versions.class);
+    private static final Method<Boolean, ByteString> VIEW = new Method<>("view", Boolean.class, ByteString.class);
+
+    private final String self;
+    private final CatalogWriter writer;
+    private final CatalogView view;
+    private final Calls calls;
+    private final Supplier<List<String>> members;
+
+    /** The servers that have looked for the catalog's leader. A log that was rolled back may not know them. */
+    private final Set<String> callers = ConcurrentHashMap.newKeySet();
+
+    /** @param members those of the catalog's Raft group */
+    Rollbacks(String self, CatalogWriter writer, CatalogView view, Calls calls, Supplier<List<String>> members) {
+        this.self = self;
+        this.members = members;
+        this.writer = writer;
+        this.view = view;
+        this.calls = calls;
+    }
+
+    static void serve(Calls calls, CatalogView view, LongSupplier latestOrder) {
+        calls.serve(VERSIONS, _ -> new Versions(view.get().version(), latestOrder.getAsLong()));
+        calls.serve(VIEW, _ -> Codec.pack(view.get()));
+    }
+
+    static void requireWorking(Catalog catalog) {
+        String reason = catalog.whyStopped();
+        if (reason != null) {
+            throw new ClusterException(
+                    ClusterException.Kind.UNCERTAIN, "the catalog waits for " + CopyReport.operator(reason));
+        }
+    }
+
+    /** Comes before all else in a term. A server that has followed a leader since its start, within this history, needs none of it. */
+    void beginTerm(Collection<String> waiting) {
+        callers.addAll(waiting);
+        Catalog own = view.get();
+        Catalog log = writer.committed();
+        if (!view.known() || (view.confirmed() && log.history().contains(own.version()))) {
+            return;
+        }
+        if (!own.clusterId().equals(log.clusterId())) {
+            // An operator has adopted the folders, or has recovered a catalog of which no log was left.
+            recover();
+            return;
+        }
+        Map<String, Versions> versions = askAll();
+        writer.updateEvenIfStopped(edit -> edit.markBeyond(latest(versions)));
+        lackedViews(versions).forEach(this::stopUnlessGivenUp);
+    }
+
+    /**
+     * Comes before the answer to a heartbeat, and returns the version after which the sender needs all rows.
+     *
+     * @param enrol lets the sender in, without which one at a new address cannot be asked
+     */
+    long hear(Roster.Beat beat, Runnable enrol) {
+        String server = beat.server().id();
+        callers.add(server);
+        replaceOwnView();
+        boolean lacked = !writer.ahead().history().contains(beat.version());
+        // A newcomer has only what another server gave it, and that one answers for it.
+        if (lacked && !beat.newcomer()) {
+            if (writer.committed().hasElsewhere(beat.server())) {
+                enrol.run();
+            }
+            stopUnlessGivenUp(server, viewOf(server));
+        }
+        if (lacked) {
+            // Views only move forward, also when they are replaced.
+            writer.update(edit -> {
+                if (beat.version() > edit.base().version()) {
+                    edit.markBeyond(beat.version());
+                }
+            });
+        }
+        if (writer.committed().history().awaits(server)) {
+            writer.update(edit -> edit.noteHeard(server));
+        }
+        return lacked ? 0 : beat.version();
+    }
+
+    /** On an operator's word: takes what the views that answer have beyond the log, and gives up all others. */
+    void recover() {
+        Map<String, Versions> versions = askAll();
+        Map<String, Catalog> views = lackedViews(versions);
+        Catalog own = view.get();
+        writer.updateEvenIfStopped(edit -> {
+            Catalog log = edit.base();
+            edit.markBeyond(latest(versions));
+            views.entrySet().stream()
+                    .filter(each -> !log.history().hasGivenUp(each.getKey(), each.getValue()))
+                    .map(Map.Entry::getValue)
+                    .sorted(Comparator.comparingLong(Catalog::version))
+                    .forEach(edit::takeRowsOf);
+            edit.nameClusterAs(own);
+            edit.noteRecovered(Shard.CATALOG);
+            Catalog merged = log.merge(edit.entry().delta());
+            Shard row = merged.shards().get(Shard.CATALOG);
+            if (row != null && !row.holders().containsAll(members.get())) {
+                edit.put(row.restingOn(members.get()));
+            }
+            if (log.version() > 0 && !log.clusterId().equals(own.clusterId())) {
+                recordAdoption(edit, merged, own);
+            }
+        });
+        replaceOwnView();
+    }
+
+    /** Other servers are answered from this one's view, so that must be of the log's history. Throws if the catalog is stopped. */
+    private void replaceOwnView() {
+        Catalog own = view.get();
+        boolean lacked = !writer.ahead().history().contains(own.version());
+        if (lacked) {
+            stopUnlessGivenUp(self, own);
+        }
+        requireWorking(writer.committed());
+        if (lacked) {
+            view.follow(_ -> Codec.pack(writer.committed()));
+        }
+    }
+
+    /** The log's addresses may be those of the cluster that the folders were copied from. The adopted view has the true ones. */
+    private static void recordAdoption(Edit edit, Catalog merged, Catalog adopted) {
+        merged.servers().stream()
+                .forEach(row -> edit.put(row.at(Objects.requireNonNullElse(
+                        adopted.server(row.server().id()), row.server().withoutAddresses()))));
+        merged.dataShards().forEach(shard -> edit.noteRecovered(shard.id()));
+    }
+
+    private void stopUnlessGivenUp(String server, Catalog viewed) {
+        writer.updateEvenIfStopped(edit -> {
+            History history = edit.base().history();
+            if (edit.base().whyStopped() == null
+                    && !history.contains(viewed.version())
+                    && !history.hasGivenUp(server, viewed)) {
+                String reason = "server " + server + " has seen changes that the catalog's log lacks";
+                LOG.error("Stopping the catalog: {}", reason);
+                edit.markBeyond(viewed.version());
+                edit.stop(reason);
+            }
+        });
+    }
+
+    private Map<String, Versions> askAll() {
+        Set<String> servers = new HashSet<>(callers);
+        servers.addAll(view.get().memberIds());
+        servers.addAll(writer.committed().memberIds());
+        return calls.answers(servers, server -> calls.call(server, VERSIONS, true, PATIENCE));
+    }
+
+    private Map<String, Catalog> lackedViews(Map<String, Versions> versions) {
+        History history = writer.ahead().history();
+        return calls.answers(
+                Maps.filterValues(versions, each -> !history.contains(each.view()))
+                        .keySet(),
+                this::viewOf);
+    }
+
+    private Catalog viewOf(String server) {
+        return Codec.unpack(calls.call(server, VIEW, true, PATIENCE), Catalog.class);
+    }
+
+    private long latest(Map<String, Versions> versions) {
+        return versions.values().stream()
+                .mapToLong(each -> Math.max(each.view(), each.order()))
+                .reduce(view.get().version(), Math::max);
+    }
+}
