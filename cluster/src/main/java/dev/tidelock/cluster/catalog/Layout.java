@@ -37,26 +37,13 @@ public record Layout(
         @Nullable Lineage lineage,
         @Nullable String keptAt,
         int format) {
-    private static final int FORMAT = 3;
+    public static final int FORMAT = 3;
 
     public Layout {
         // Releases before 0.3 did not record them.
-        closedPorts = Objects.requireNonNullElse(closedPorts, Map.of());
-    }
-
-    /** One in the present format. */
-    public Layout(
-            long id,
-            String digest,
-            Size size,
-            List<PartPlace> parts,
-            Map<String, PortPlace> ports,
-            Map<String, ClosedPort> closedPorts,
-            List<FragmentPlace> fragments,
-            List<BufferPlace> buffers,
-            @Nullable Lineage lineage,
-            @Nullable String keptAt) {
-        this(id, digest, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, FORMAT);
+        closedPorts = closedPorts == null || closedPorts.isEmpty() ? Map.of() : closedPorts;
+        // Every server keeps the rows of undeployed connectors for good, so they share what is empty.
+        lineage = Lineage.NONE.equals(lineage) ? Lineage.NONE : lineage;
     }
 
     /**
@@ -198,7 +185,7 @@ public record Layout(
     }
 
     public Layout withDigest(String next) {
-        return new Layout(id, next, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt);
+        return new Layout(id, next, size, parts, ports, closedPorts, fragments, buffers, lineage, keptAt, format);
     }
 
     public Layout withLineage(Lineage inherited) {
@@ -264,7 +251,8 @@ public record Layout(
 
     /** This layout once no shard has anything of it. */
     public Layout erased() {
-        return new Layout(id, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null);
+        return new Layout(
+                id, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null, FORMAT);
     }
 
     /** All that must be remembered of a layout that no longer runs. */

@@ -63,7 +63,8 @@ public final class Layouts {
                 fragments(connector, plan),
                 buffers(plan, ends),
                 Lineage.NONE,
-                null);
+                null,
+                Layout.FORMAT);
     }
 
     static Map<EndName, Layout.Place> ends(Plan plan) {

@@ -243,7 +243,8 @@ final class World {
                         List.of(),
                         List.of(),
                         Lineage.NONE,
-                        null));
+                        null,
+                        Layout.FORMAT));
         parts.forEach(
                 part -> roles.put(List.of(name, part.origin()), kind.parts().get(shards.indexOf(part.shard()))));
     }

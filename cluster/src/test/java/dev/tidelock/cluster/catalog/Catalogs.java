@@ -35,7 +35,8 @@ public final class Catalogs {
                 List.of(),
                 List.of(),
                 Lineage.NONE,
-                null);
+                null,
+                Layout.FORMAT);
     }
 
     public static Catalog edited(Catalog catalog, Consumer<Edit> change) {

@@ -167,6 +167,7 @@ class FootprintTest {
                 List.of(),
                 List.of(),
                 null,
-                null);
+                null,
+                Layout.FORMAT);
     }
 }

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.Bequest;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.control.Layouts;
 import dev.tidelock.cluster.control.TokensTest;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.Succession.Holder;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
@@ -21,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** What a conversion decides. {@code StoredSamplesTest} and the fault scripts run it on the folders of real releases. */
@@ -88,6 +93,54 @@ public class ConversionTest {
                 .extracting(Part::savingPorts)
                 .containsOnly(List.of("out"));
         assertThat(SavingPorts.addedTo(listed)).isNull();
+    }
+
+    @Test
+    void aHalfInstalledChangeThatCannotBeFinishedStopsAndAsks() {
+        Layout layout =
+                Layouts.of(1, "", Bequest.define("main(in, out) { fifo1(in, out) }", at("in", "a"), at("out", "b")));
+        var row = new Deployment("c", Deployment.Stage.REPLACING, layout, layout);
+        var absent = new Orders.Held(null);
+        var installed = new Orders.Held(new StoredPart("c", 1, layout.shards().getFirst(), 0, StoredPart.State.FROZEN));
+        var shards = new Looking(List.of(installed, absent));
+
+        assertThatThrownBy(() -> new Conversion(shards, _ -> null).next(row))
+                .isInstanceOf(Conversion.AmbiguousException.class)
+                .hasMessageContainingAll("its definition was lost", "undeploy --force");
+    }
+
+    /** Shards that hold nothing, and take no order that would change that. */
+    private record Looking(List<Orders.Held> parts) implements Shards {
+        @Override
+        public <Q, R> List<R> order(Layout layout, Method<Q, R> method, Function<Orders.Target, Q> request) {
+            assertThat(method.name()).isEqualTo(Orders.LOOK.name());
+            return parts.stream().map(method.reply()::cast).toList();
+        }
+
+        @Override
+        public List<Found> count(Layout layout) {
+            return List.of();
+        }
+
+        @Override
+        public List<Found> drain(Deployment deployment) {
+            return List.of();
+        }
+
+        @Override
+        public List<Stock> remains(Layout layout) {
+            return List.of();
+        }
+
+        @Override
+        public List<String> items(Layout layout, Found buffer) {
+            return List.of();
+        }
+
+        @Override
+        public Deployment install(Deployment replacing, List<Found> stocks, Map<Holder, Holder> heirs) {
+            throw new AssertionError("parts were installed");
+        }
     }
 
     /** The layout of a connector of release 0.2, once it has been converted while its buffers held copies of that value. */
