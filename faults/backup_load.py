@@ -86,8 +86,7 @@ class Load:
         return {port: len(steps) for port, steps in self._steps.items()}
 
     def restore_arguments(self, target: Cluster) -> list[str | Path]:
-        """They give each site the next one's name, so that the shards must change places."""
-        sites = [f"{self.cluster.servers[n].site}={target.servers[(n + 1) % 3 % target.size].site}" for n in range(3)]
+        sites = [f"{self.cluster.servers[n].site}={self._new_site(target, n)}" for n in range(3)]
         return ["restore", self.folder, *(word for site in sites for word in ("--site", site))]
 
     def restore_and_check(self, target: Cluster, taken: Taken) -> list[str]:
@@ -126,6 +125,8 @@ class Load:
                 items.append(answer.value)
                 expect(f"a step id at {port} is new", answer.body["step"] not in old_steps, True)
 
+        sites = [target.servers[target.leader("fan", node)].site for node in ("x", "y", "in")]
+        expect("the sites of the fan", sites, [self._new_site(target, server) for server in range(3)])
         last = {port: completed(port) for port in self._steps}
         expect("the relay holds at most one item", last["split/out"] - last["fan/in"] in (0, 1), True)
         held = {f"{name}/out": range(last.get(f"{name}/out", 0) + 1, last[f"{name}/in"] + 1) for name in _WRITTEN}
@@ -138,6 +139,11 @@ class Load:
         expect("the dead letter", '{"wrong": 1}' in json.dumps(target.take("still/dead-letter", "new", 1).value), True)
         expect("a new step across three sites", target.put("fan/in", "new", 1, 0).status, 200)
         return found
+
+    @staticmethod
+    def _new_site(target: Cluster, server: int) -> str:
+        """Each site gets the next one's name, so that the shards must change places."""
+        return target.servers[(server + 1) % 3 % target.size].site
 
     def _write(self, name: str) -> None:
         self._repeat(lambda seq: self._operate(f"{name}/in", seq), 0.02)

@@ -49,6 +49,7 @@ public final class Upload {
                 .toList();
         progress.begin(
                 "Restoring", wanted.stream().mapToLong(Manifest.State::bytes).sum());
+try {
         var _ = transfers.forEach(wanted, state -> {
             load(state, begun.stamp(), progress::add);
             return true;
@@ -56,6 +57,13 @@ public final class Upload {
 
         progress.begin("Starting the connectors", 0);
         return callWith(catalog, "restore-finish", request, Restore.Reply.class);
+} catch (TidelockException e) {
+    if (e.code() != TidelockException.Code.UNREACHABLE) {
+        throw e;
+    }
+    throw Failure.unknown("the restore was interrupted: " + e.getMessage()
+        + "\n  Unless `tidelock status` lists the connectors, run it again.");
+}
     }
 
     /** A new leader of the cluster's catalog does not have the backup's. */

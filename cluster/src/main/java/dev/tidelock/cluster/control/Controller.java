@@ -342,7 +342,7 @@ public final class Controller implements Copy.CatalogDuty {
                 new Departures(writer, view),
                 moves,
                 balancing,
-                new Restores(writer, roster, deployer, calls, leaders),
+                new Restores(writer, roster, deployer, calls, leaders, claims),
                 threads);
         threads.execute(() -> {
             Waiting.result(checkedViews);

@@ -62,6 +62,11 @@ final class RestorePlan {
         return needed;
     }
 
+    /** Those that placement rules keep at a site. */
+    Set<Integer> pinned() {
+        return pinned;
+    }
+
     List<String> notes() {
         return pinned.stream()
                 .map(backup::shard)

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control;
 
+import java.util.Objects;
+import dev.tidelock.cluster.shard.Leaders;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
@@ -56,13 +58,15 @@ public final class Restores {
     private final Deployer deployer;
     private final Calls calls;
     private final LeaderCalls leaders;
+    private final Leaders claims;
 
     // The latest backup's catalog, as far as it has come. Guarded by this.
     private String loadedId = "";
     private ByteString loaded = ByteString.EMPTY;
     private boolean loadedWhole;
 
-    Restores(CatalogWriter writer, Attendance attendance, Deployer deployer, Calls calls, LeaderCalls leaders) {
+    Restores(CatalogWriter writer, Attendance attendance, Deployer deployer, Calls calls, LeaderCalls leaders, Leaders claims) {
+        this.claims = claims;
         this.writer = writer;
         this.attendance = attendance;
         this.deployer = deployer;
@@ -101,6 +105,7 @@ public final class Restores {
                     "Restoring {} connectors into shards {}",
                     backup.catalog().connectors().size(),
                     plan.shards());
+            awaitSites(plan.pinned());
             emptyShards(request.id(), Stage.LOADING);
         }
         return new Restore.Begun(RestoreMark.stampIn(writer.committed()), plan.shards());
@@ -158,6 +163,20 @@ public final class Restores {
         plan.place(edit, Runtime.getRuntime().maxMemory());
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.withLayouts(Layout::erased)));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
+    }
+
+    /** A shard moves fastest while it is empty. One that is slow to move can be loaded where it is. */
+    private void awaitSites(Set<Integer> shards) {
+        Deadline deadline = Deadline.after(SHARD_PATIENCE);
+        while (!shards.stream().allMatch(this::hasArrived) && !deadline.passed()) {
+            Waiting.sleep(RETRY_AFTER);
+        }
+    }
+
+    private boolean hasArrived(int id) {
+        Shard shard = Objects.requireNonNull(writer.committed().shards().get(id));
+        return !shard.intended().stream().allMatch(attendance::present)
+                || (!shard.moving() && shard.preferred().equals(claims.leader(id)) && claims.confirmedWithin(id, SHARD_PATIENCE));
     }
 
     private void emptyShards(String id, Stage next) {
