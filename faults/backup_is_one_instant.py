@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Backups that are taken under load, moves and changes each restore to one instant, in a cluster of any size.
 
 With --fault, a server fails at about the moment of each cut. The backup must still succeed, and be right.

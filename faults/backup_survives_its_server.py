@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """A backup that is killed spoils no earlier one, and one whose server dies midway ends well.
 Each sends only what is new."""
 

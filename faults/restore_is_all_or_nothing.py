@@ -1,7 +1,9 @@
+#!/usr/bin/env python3
 """A restore that a fault strikes midway serves nothing, and takes no deploy. It finishes by itself if a server
 fails, and can be run again or abandoned if the command or all servers do. What it restored outlasts a power cut."""
 
 import backlogs
+from backup_load import complete
 from cluster import QUEUE, Cluster, Verdict, finish, options, require, run, until
 
 OPTIONS = options(fault=("command", "abandon", "server", "all"), items=15_000, size=2000, servers=3, heap="1g")
@@ -43,7 +45,7 @@ def interrupt(target: Cluster, restore: tuple[object, ...]) -> str:
     if OPTIONS.fault == "all":
         target.kill_everything()
         target.up().check()
-    if (answer := target.take("wide/out", "early", 1, timeoutMs=200)).status != 404:
+    if (answer := complete(target, "take", {"port": "wide/out", "client": "early", "seq": 1})).status != 404:
         return f"a port of the unfinished restore answered {answer}"
     if "restore" not in (deploy := target.try_deploy("wide", QUEUE)).text or deploy.code != 1:
         return f"a deploy was not refused: {deploy.text}"

@@ -49,21 +49,21 @@ public final class Upload {
                 .toList();
         progress.begin(
                 "Restoring", wanted.stream().mapToLong(Manifest.State::bytes).sum());
-try {
-        var _ = transfers.forEach(wanted, state -> {
-            load(state, begun.stamp(), progress::add);
-            return true;
-        });
+        try {
+            var _ = transfers.forEach(wanted, state -> {
+                load(state, begun.stamp(), progress::add);
+                return true;
+            });
 
-        progress.begin("Starting the connectors", 0);
-        return callWith(catalog, "restore-finish", request, Restore.Reply.class);
-} catch (TidelockException e) {
-    if (e.code() != TidelockException.Code.UNREACHABLE) {
-        throw e;
-    }
-    throw Failure.unknown("the restore was interrupted: " + e.getMessage()
-        + "\n  Unless `tidelock status` lists the connectors, run it again.");
-}
+            progress.begin("Starting the connectors", 0);
+            return callWith(catalog, "restore-finish", request, Restore.Reply.class);
+        } catch (TidelockException e) {
+            if (e.code() != TidelockException.Code.UNREACHABLE) {
+                throw e;
+            }
+            throw Failure.unknown("the restore was interrupted: " + e.getMessage()
+                    + "\n  Unless `tidelock status` lists the connectors, run it again.");
+        }
     }
 
     /** A new leader of the cluster's catalog does not have the backup's. */

@@ -1,7 +1,5 @@
 package dev.tidelock.cluster.control;
 
-import java.util.Objects;
-import dev.tidelock.cluster.shard.Leaders;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
@@ -13,12 +11,14 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.RestoreMark.Stage;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Loads;
 import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Release;
@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -65,7 +66,13 @@ public final class Restores {
     private ByteString loaded = ByteString.EMPTY;
     private boolean loadedWhole;
 
-    Restores(CatalogWriter writer, Attendance attendance, Deployer deployer, Calls calls, LeaderCalls leaders, Leaders claims) {
+    Restores(
+            CatalogWriter writer,
+            Attendance attendance,
+            Deployer deployer,
+            Calls calls,
+            LeaderCalls leaders,
+            Leaders claims) {
         this.claims = claims;
         this.writer = writer;
         this.attendance = attendance;
@@ -176,7 +183,9 @@ public final class Restores {
     private boolean hasArrived(int id) {
         Shard shard = Objects.requireNonNull(writer.committed().shards().get(id));
         return !shard.intended().stream().allMatch(attendance::present)
-                || (!shard.moving() && shard.preferred().equals(claims.leader(id)) && claims.confirmedWithin(id, SHARD_PATIENCE));
+                || (!shard.moving()
+                        && shard.preferred().equals(claims.leader(id))
+                        && claims.confirmedWithin(id, SHARD_PATIENCE));
     }
 
     private void emptyShards(String id, Stage next) {

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.StoredPart;
 import java.util.Collection;
@@ -55,9 +56,14 @@ final class Losses {
                 Strays.missedOrders(shard, holdings, catalog).stream()
                         .filter(order -> order.action() != Strays.Action.RETIRE)
                         // Of a part that a recovered catalog never knew, the shard has missed nothing.
-                        .filter(order -> catalog.history().contains(order.part().deployment())
+                        .filter(order -> wasKnown(order.part().deployment(), catalog)
                                 || order.part().deployment() > catalog.history().recoveredAt(Shard.CATALOG))
                         .map(order -> order.part().connector()));
+    }
+
+    /** A restored deployment is named by a version of the cluster that it came from. */
+    private static boolean wasKnown(long deployment, Catalog catalog) {
+        return catalog.history().contains(deployment) || deployment < RestoreMark.stampIn(catalog);
     }
 
     /** Whether an operator has had the shard go on since the connector last changed. */
@@ -68,6 +74,9 @@ final class Losses {
 
     /** For a shard's leader: what it waits for, or null if it has the parts that should run there and none that is newer. */
     static @Nullable String waitingFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        if (RestoreMark.isUnfinished(catalog)) {
+            return "a restore to finish; if it was interrupted, run it again, or use `restore --abandon`";
+        }
         Set<String> unknown = new TreeSet<>();
         for (StoredPart part : holdings.parts()) {
             String name = part.connector();
