@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/api.md: "A request that reached a server before a `resume` or `forget` of its client does nothing after it".
+"""A request that reached a server before a `resume` or `forget` of its client does nothing after it.
 
 A follower is paused with a put in its socket. The client repeats the put at the leader, and erases its name. Then
 `--names` other clients resume at the port, and the leader has a `--fault`. When the follower wakes, the put must not

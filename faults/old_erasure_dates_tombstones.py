@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/api.md: "A request that reached a server before a `resume` or `forget` of its client does nothing after it".
+"""A request that reached a server before a `resume` or `forget` of its client does nothing after it.
 
 One name was erased earlier. A follower is paused with another's put in its socket, and that client repeats the put at
 the leader and erases its name. Then 1,400 other clients resume at the port. Half way, the name that was erased first

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 
 /** Checks what an {@code open} says of its protocol, cluster and generation, and puts that in the engine's terms. */
@@ -53,6 +54,10 @@ final class Handshake {
 
     static boolean isOfOtherCluster(Open open, String clusterId) {
         return !open.getCluster().isEmpty() && !open.getCluster().equals(clusterId);
+    }
+
+    static ApiException otherCluster() {
+        return Failure.STALE.because(OTHER_CLUSTER + ". Resume the name, and go on from its next seq");
     }
 
     static Opening opening(Open open, Opening.Kind kind, String clusterId) {

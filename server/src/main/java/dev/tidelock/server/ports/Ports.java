@@ -111,7 +111,9 @@ public final class Ports {
     }
 
     ApiException missing(PortClient client) {
-        return Failure.NOT_FOUND.because(describeMissing(client));
+        return Handshake.isOfOtherCluster(client.open(), clusterId())
+                ? Handshake.otherCluster()
+                : Failure.NOT_FOUND.because(describeMissing(client));
     }
 
     /**

@@ -70,8 +70,7 @@ public final class ShardSession {
     void open(Opening.Kind kind) {
         stream = kind.isStream();
         if (stream && Handshake.isOfOtherCluster(client.open(), ports.clusterId())) {
-            thread.execute(() -> deliver(lastResponse(Failure.STALE.because(
-                    Handshake.OTHER_CLUSTER + ". Open a new session, and go on from its next seq"))));
+            thread.execute(() -> deliver(lastResponse(Handshake.otherCluster())));
             return;
         }
         if (stream && route.isClosed() && ports.dismissals.contains(route, client)) {
