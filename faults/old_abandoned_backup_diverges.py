@@ -6,7 +6,6 @@ upgraded. While the others run, s3, which leads the queue, then gets its Tuesday
 that were acknowledged since Monday. With `--control` s3 gets its Monday backup.
 With `--when restart` the others restart with it, and with `--when upgrade` it has the backup at the upgrade already.
 With `--deploy` each day also deploys a connector of its own, and s3 must serve those of the history that was kept.
-Without `--old` this release stands in, with clocks so early that it too only counts its terms.
 """
 
 import time
@@ -21,9 +20,9 @@ ALL = [0, 1, 2]
 
 def case() -> Verdict:
     args = options(control=False, old="", when=("running", "restart", "upgrade"), deploy=False)
+    require(args.old, "--old must name the bin/tidelock of an earlier release")
     new = library.TIDELOCK
-    library.TIDELOCK = Path(args.old).absolute() if args.old else new
-    old_clock = "" if args.old else "-20y"
+    library.TIDELOCK = Path(args.old).absolute()
     with Histories(heap="256m") as c:
 
         def s3_leads() -> bool:
@@ -36,18 +35,18 @@ def case() -> Verdict:
                 c.deploy(day, QUEUE)
             time.sleep(1)
 
-        c.begin(old_clock)
+        c.begin()
         c.deploy("q", QUEUE, c.site_of(2))
         work("monday")
         c.stop_all()
         c.back_up("monday")
-        c.begin(old_clock)
+        c.begin()
         work("tuesday")
         c.stop_all()
         c.back_up("tuesday")
         for server in ALL:
             c.put_back("monday", server)
-        c.begin(old_clock)
+        c.begin()
         work("wednesday")
         c.stop_all()
 

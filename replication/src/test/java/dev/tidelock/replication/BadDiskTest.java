@@ -138,6 +138,11 @@ class BadDiskTest extends ClusterTest {
         }
         cluster.rollBack("b");
         cluster.start("a", "b", "c");
+        // A backup may be of any age. Only the very files that the copy wrote end the wait.
+        cluster.assertStops(GroupStatus.Stop.PUT_BACK);
+        cluster.kill("a", "b", "c");
+        cluster.reseal("b");
+        cluster.start("a", "b", "c");
         cluster.assertAllAgree();
         eventually(() -> assertThat(cluster.folder("a").resolve("incomplete")).doesNotExist());
     }

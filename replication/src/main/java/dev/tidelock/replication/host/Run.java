@@ -197,7 +197,9 @@ final class Run implements Host {
     }
 
     Optional<List<String>> settledMembers() {
-        return raft.hasReachedFloor() ? Optional.of(raft.members().all()) : Optional.empty();
+        return raft.hasReachedFloor() && !raft.isRecovering()
+                ? Optional.of(raft.members().all())
+                : Optional.empty();
     }
 
     synchronized void close(String reason) {

@@ -106,6 +106,16 @@ final class Census {
         return strays.contains(self);
     }
 
+    /** The marks that only copies which are to be set aside have. */
+    Set<Mark> strayMarks() {
+        Set<Mark> marks = new HashSet<>();
+        Maps.filterKeys(heard, strays::contains)
+                .values()
+                .forEach(stray -> marks.addAll(stray.history().marks()));
+        answers.values().forEach(kept -> kept.history().marks().forEach(marks::remove));
+        return marks;
+    }
+
     boolean hasServingLeader() {
         return heard.values().stream().anyMatch(forks::serves);
     }

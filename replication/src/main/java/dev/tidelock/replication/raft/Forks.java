@@ -36,9 +36,12 @@ final class Forks {
         Set<String> strays = new TreeSet<>();
         for (String server : survivors) {
             Answer answer = answers.get(server);
-            if (answer != null && kept.stream().anyMatch(answer::excludes)) {
+            if (answer == null) {
+                // It may yet outrank those that the rest would yield to.
+                break;
+            } else if (kept.stream().anyMatch(answer::excludes)) {
                 strays.add(server);
-            } else if (answer != null) {
+            } else {
                 kept.add(answer);
             }
         }

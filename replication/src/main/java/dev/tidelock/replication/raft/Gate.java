@@ -3,6 +3,7 @@ package dev.tidelock.replication.raft;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import dev.tidelock.replication.GroupStatus.Stop;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ final class Gate {
 
     /** Whether the last pass found a stop. Its answers were of different times, so only the next can confirm that. */
     private boolean stopSuspected;
+
+    private Set<Mark> givenUp = Set.of();
 
     /** By holder, from the first pass. */
     private final Map<String, Promise> vouched = new TreeMap<>();
@@ -197,7 +200,9 @@ final class Gate {
 
     private void letIn(Census first, Census second) {
         floor = Comparators.max(first.floor(), second.floor());
-        if (!raft.plan.forced()) {
+        if (raft.plan.forced()) {
+            givenUp = second.strayMarks();
+        } else {
             raft.knownCommit.raiseTo(first.committed());
         }
         if (!open) {
@@ -207,6 +212,12 @@ final class Gate {
             spentTerm = Math.max(first.highestTerm(), second.highestTerm());
             raft.admit(spentTerm);
         }
+        raft.noteIfComplete();
+    }
+
+    /** Whether an operator has chosen another history. A survivor that has yet to be told so may still lead this one. */
+    boolean isGivenUp(History history) {
+        return !Collections.disjoint(givenUp, history.marks());
     }
 
     long spentTerm() {

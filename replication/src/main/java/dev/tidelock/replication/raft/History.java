@@ -41,7 +41,7 @@ public record History(List<Mark> marks, Position last, Position committed) {
             return false;
         }
         Mark first = other.marks.getFirst();
-        return first.index() > 1 && Math.max(last.term(), committed.term()) < first.term();
+        return isUnmarked() || (first.index() > 1 && Math.max(last.term(), committed.term()) < first.term());
     }
 
     boolean isEmpty() {
@@ -74,6 +74,8 @@ public record History(List<Mark> marks, Position last, Position committed) {
                 return mark.term() != entry.term();
             }
         }
-        return !marks.isEmpty() && marks.getFirst().term() <= entry.term();
+        // The entry's term has a mark, which this log lacks unless it has dropped it for its age.
+        return !entry.equals(Position.EMPTY)
+                && (marks.size() < MAX_MARKS || marks.getFirst().term() <= entry.term());
     }
 }

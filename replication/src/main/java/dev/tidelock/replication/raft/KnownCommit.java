@@ -35,15 +35,7 @@ final class KnownCommit {
         }
     }
 
-    /** An operator has given up whatever the survivors lack. */
-    void forgetIfBehind() {
-        if (!log.last().reaches(position)) {
-            position = Position.EMPTY;
-            save();
-        }
-    }
-
-    private void save() {
+    void save() {
         saved = position;
         writes.issue(new Write.Committed(position));
     }

@@ -78,7 +78,9 @@ public final class Raft {
         writes = new Writes(host);
         custody = new Custody(host::randomLong, host::send);
         log = new RaftLog(host, writes, stored, Members.of(plan.members()), custody::keepOnly);
-        knownCommit = new KnownCommit(log, writes, stored.committed);
+        // An operator who names survivors gives up whatever they lack.
+        boolean givenUp = plan.forced() && !log.last().reaches(stored.committed);
+        knownCommit = new KnownCommit(log, writes, givenUp ? Position.EMPTY : stored.committed);
         gate = new Gate(this);
         pairing = new Pairing(this);
         election = new Election(this);
@@ -123,6 +125,11 @@ public final class Raft {
     /** Whether it has reached its floor at some time since its start, and saved all that. */
     public boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    /** Whether an operator has named survivors, and no leader is known to have logged them. */
+    public boolean isRecovering() {
+        return plan.forced() && knownCommit.position().term() <= gate.spentTerm();
     }
 
     public long commitIndex() {
@@ -224,6 +231,7 @@ public final class Raft {
         if (leader != null && leading == null && pairing.dealsWith(leader)) {
             acknowledge(leader, snapshot.index());
         }
+        noteIfComplete();
     }
 
     /** Tells the followers, if there are any, that this copy is going away. */
@@ -291,6 +299,9 @@ public final class Raft {
             return;
         }
         History shown = message.history();
+        if (shown != null && gate.isGivenUp(shown)) {
+            return;
+        }
         if (shown != null && message.term() >= term && shown.isForkOf(history())) {
             meetFork(from);
             return;
@@ -321,9 +332,9 @@ public final class Raft {
         }
     }
 
-    /** Only the gate hears enough copies to judge a fork. One that an operator has given up is ignored. */
+    /** Only the gate hears enough copies to judge a fork. A former member's must not disturb a group that has a leader. */
     private void meetFork(String server) {
-        if (!plan.forced() && (leader == null || log.members().all().contains(server))) {
+        if (log.members().all().contains(server) || (leader == null && !plan.forced())) {
             host.restart(server + " leads another history");
         }
     }
@@ -372,7 +383,8 @@ public final class Raft {
             log.commitTo(offer.snapshot().index());
             acknowledge(from, offer.snapshot().index());
         } else {
-            host.fetchSnapshot(from);
+            // Only once the known commit is saved, or after a crash the snapshot would pass for the whole log.
+            writes.afterSaved(() -> host.fetchSnapshot(from));
             // It vouches for nothing, and shows that this copy takes part.
             host.send(from, new Saved(term, 0));
         }
@@ -440,10 +452,9 @@ public final class Raft {
         }
         if (plan.forced()) {
             log.forceMembers(Members.of(plan.members()), term);
-            knownCommit.forgetIfBehind();
+            knownCommit.save();
         }
         log.releaseThrough(log.baseIndex());
-        noteIfComplete();
         election.start(Math.max(0, plan.members().indexOf(self)));
     }
 
@@ -472,7 +483,7 @@ public final class Raft {
         }
     }
 
-    private void noteIfComplete() {
+    void noteIfComplete() {
         if (reachedFloor || !hasReachedFloor()) {
             return;
         }

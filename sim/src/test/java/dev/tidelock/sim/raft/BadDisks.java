@@ -3,6 +3,7 @@ package dev.tidelock.sim.raft;
 import dev.tidelock.replication.GroupStatus.Role;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,9 @@ final class BadDisks {
     /** For a server that is down. */
     void replace(Server server) {
         if (claim(server)) {
-            Map<Path, byte[]> files = world.chance(0.5) ? Map.of() : backups.getOrDefault(server.id, Map.of());
-            world.note(files.isEmpty() ? "disk is empty" : "disk is old", server + " " + group);
-            server.drive.restore(group, files);
+            Drive.Replacement how = world.pick(List.of(Drive.Replacement.values()));
+            world.note(how.event, server + " " + group);
+            server.drive.replace(group, how, backups.getOrDefault(server.id, Map.of()));
         }
     }
 

@@ -5,6 +5,7 @@ import static dev.tidelock.sim.raft.Invariant.NO_COPY_HITS_A_BUG;
 import static dev.tidelock.sim.raft.Invariant.STATE_MACHINE_CONTRACT;
 
 import dev.tidelock.replication.Group;
+import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.host.Replica;
 import dev.tidelock.sim.raft.Referee.State;
@@ -114,7 +115,10 @@ final class Copy implements StateMachine {
     }
 
     void checkForBug() {
-        String waitingFor = replica.status().waitingFor();
+        GroupStatus status = replica.status();
+        String waitingFor = status.waitingFor();
+        Invariant.NO_NEEDLESS_STOP.require(
+                status.stop() == null || referee.allowsForks(), "%s waits for %s", server, waitingFor);
         NO_COPY_HITS_A_BUG.require(waitingFor == null || !waitingFor.contains("after a bug"), "%s", waitingFor);
     }
 
@@ -125,10 +129,11 @@ final class Copy implements StateMachine {
     @Override
     public void apply(ByteBuffer record) {
         called("apply", true);
+        State before = state;
         state = state.after(record.getLong(), record.getLong(), record.remaining());
         STATE_MACHINE_CONTRACT.require(!leads || state.term() == term, "%s applies %s as leader", server, state);
         world.trace(() -> server + " applies " + state);
-        referee.applied(server, state);
+        referee.applied(server, before, state);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.tidelock.sim.raft;
 
+import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.replication.storage.FakeDisk.Fault;
+import dev.tidelock.replication.storage.Seal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,6 +21,20 @@ final class Drive {
     @FunctionalInterface
     interface Work {
         void run() throws IOException;
+    }
+
+    /** What takes the place of a copy's folder. */
+    enum Replacement {
+        EMPTY("disk is empty"),
+        OLD_FILES("disk is old"),
+        OLD_BLOCKS("disk is old and its seal whole"),
+        FOREIGN("disk is foreign");
+
+        final String event;
+
+        Replacement(String event) {
+            this.event = event;
+        }
     }
 
     final FakeDisk disk;
@@ -71,7 +87,17 @@ final class Drive {
         }
     }
 
-    void restore(String group, Map<Path, byte[]> files) {
+    void replace(String group, Replacement how, Map<Path, byte[]> backup) {
+        restore(group, how == Replacement.EMPTY ? Map.of() : backup);
+        Path folder = GROUPS.resolve(group);
+        if (how == Replacement.OLD_BLOCKS && !backup.isEmpty()) {
+            withoutFaults(() -> Seal.write(disk, folder));
+        } else if (how == Replacement.FOREIGN && !backup.isEmpty()) {
+            withoutFaults(() -> new CopyFolder(disk, folder).adopt("staging"));
+        }
+    }
+
+    private void restore(String group, Map<Path, byte[]> files) {
         withoutFaults(() -> {
             disk.delete(GROUPS.resolve(group));
             for (Map.Entry<Path, byte[]> file : files.entrySet()) {

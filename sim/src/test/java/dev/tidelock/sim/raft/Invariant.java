@@ -25,6 +25,10 @@ enum Invariant {
     COMPLETIONS_ONCE_AND_IN_ORDER,
     /** Beginnings and ends of terms alternate, a leader is not restored, and a stopped copy makes no call. */
     STATE_MACHINE_CONTRACT,
+    /** With at most one bad disk, no copy asks for an operator. */
+    NO_NEEDLESS_STOP,
+    /** With more, a group stops if it has evidence of a loss, and never serves without what an intact copy had. */
+    NO_SILENT_LOSS,
     /** No copy stops because one of its own checks has failed. */
     NO_COPY_HITS_A_BUG,
     /** No alarm rings again and again without time to pass. */

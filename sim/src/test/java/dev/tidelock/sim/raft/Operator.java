@@ -1,5 +1,7 @@
 package dev.tidelock.sim.raft;
 
+import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Looks after one group as the control plane would: starts, moves and destroys its copies. It also brings the load. */
@@ -16,6 +19,11 @@ final class Operator {
             Threads process,
             CompletableFuture<Void> result,
             @Nullable List<String> members) {}
+
+    /** The last faults take up to 4 s to end. Then a lost resignation may cost 10 s, or a lost piece of a snapshot 16. */
+    private static final long RECOVERY_NANOS = 30_000 * MILLISECOND;
+
+    private static final long STEP_NANOS = 100 * MILLISECOND;
 
     final String group;
     final Referee referee;
@@ -151,6 +159,42 @@ final class Operator {
         inDoubt = false;
         members = settled;
         hosts.retainAll(settled);
+    }
+
+    void demandProgress() {
+        long endNanos = world.clock.nanos() + RECOVERY_NANOS;
+        long before = referee.confirmations();
+        setLoading(true);
+        await(endNanos, "confirms no record", () -> referee.confirmations() > before);
+        setLoading(false);
+        await(endNanos, "does not come to rest", this::isAtRest);
+    }
+
+    void await(String complaint, BooleanSupplier condition) {
+        await(world.clock.nanos() + RECOVERY_NANOS, complaint, condition);
+    }
+
+    private void await(long endNanos, String complaint, BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            Invariant.PROGRESS.require(world.clock.nanos() < endNanos, "it %s: %s", complaint, this);
+            world.clock.runFor(STEP_NANOS);
+        }
+    }
+
+    /** Names the survivors to one after another, and waits until the group serves again. */
+    void recover(List<Copy> survivors) {
+        List<String> names = survivors.stream().map(copy -> copy.server.id).toList();
+        settleOn(names);
+        List<CompletableFuture<Void>> forced = survivors.stream()
+                .map(copy -> {
+                    world.clock.runFor(world.span(500));
+                    return copy.replica.forceMembers(names);
+                })
+                .toList();
+        await(
+                "does not accept its survivors",
+                () -> forced.stream().allMatch(result -> result.state() == CompletableFuture.State.SUCCESS));
+        demandProgress();
     }
 
     /** Whether no request is open, and all members know each other and have applied every record. */

@@ -5,17 +5,10 @@ import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import dev.tidelock.sim.cluster.Seeds;
 import dev.tidelock.sim.cluster.Simulation.Summary;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
-/** One seed's run of the real replication layer: faults under load, then calm, and at times the loss of servers for good. */
+/** One seed's run of the real replication layer: faults under load, then calm, and at times lost servers or {@link Rollbacks}. */
 public final class RaftSimulation {
     private static final long STORM_NANOS = 6000 * MILLISECOND;
-
-    /** The last faults take up to 4 s to end. Then a lost resignation may cost 10 s, or a lost piece of a snapshot 16. */
-    private static final long RECOVERY_NANOS = 30_000 * MILLISECOND;
-
-    private static final long STEP_NANOS = 100 * MILLISECOND;
 
     private final World world;
 
@@ -49,35 +42,25 @@ public final class RaftSimulation {
         world.clock.runFor(STORM_NANOS);
         world.stormy = false;
         world.servers.values().stream().filter(Server::isUp).forEach(server -> server.drive.heal());
-        world.groups.values().forEach(this::demandProgress);
+        world.groups.values().forEach(Operator::demandProgress);
         if (world.chance(0.2)) {
             loseServers(world.pick(world.groups.values()));
+        } else if (world.mix.fewestCopies > 1 && world.chance(0.3)) {
+            awaitEndOfFaults();
+            new Rollbacks(world, world.pick(world.groups.values())).run();
         }
         world.counters.put("milliseconds", world.clock.nanos() / MILLISECOND);
         return new Summary(world.network.digest(), true, world.counters);
     }
 
-    private void demandProgress(Operator group) {
-        long endNanos = world.clock.nanos() + RECOVERY_NANOS;
-        long before = group.referee.confirmations();
-        group.setLoading(true);
-        await(group, endNanos, "confirms no record", () -> group.referee.confirmations() > before);
-        group.setLoading(false);
-        await(group, endNanos, "does not come to rest", group::isAtRest);
-    }
-
-    private void await(Operator group, long endNanos, String complaint, BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
-            Invariant.PROGRESS.require(world.clock.nanos() < endNanos, "it %s: %s", complaint, group);
-            world.clock.runFor(STEP_NANOS);
-        }
+    private void awaitEndOfFaults() {
+        world.clock.runFor(world.mix.longestFaultMillis * MILLISECOND);
     }
 
     /** Some servers go on alone for a while and are then gone, and an operator names the survivors. */
     private void loseServers(Operator group) {
-        // Until the last faults have ended.
-        world.clock.runFor(world.mix.longestFaultMillis * MILLISECOND);
-        demandProgress(group);
+        awaitEndOfFaults();
+        group.demandProgress();
         List<Copy> survivors = group.copies().stream()
                 .filter(copy -> group.members().contains(copy.server.id) && world.chance(0.5))
                 .toList();
@@ -98,18 +81,6 @@ public final class RaftSimulation {
                 .mapToInt(copy -> copy.state().records())
                 .max()
                 .orElseThrow());
-        group.settleOn(names);
-        List<CompletableFuture<Void>> forced = survivors.stream()
-                .map(copy -> {
-                    world.clock.runFor(world.span(500));
-                    return copy.replica.forceMembers(names);
-                })
-                .toList();
-        await(
-                group,
-                world.clock.nanos() + RECOVERY_NANOS,
-                "does not accept its survivors",
-                () -> forced.stream().allMatch(result -> result.state() == CompletableFuture.State.SUCCESS));
-        demandProgress(group);
+        group.recover(survivors);
     }
 }

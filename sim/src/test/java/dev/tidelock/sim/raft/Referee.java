@@ -7,7 +7,10 @@ import static dev.tidelock.sim.raft.Invariant.SAME_HISTORY;
 import dev.tidelock.replication.raft.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Judges one group by what its state machines are told. It looks inside no copy. */
 final class Referee {
@@ -37,6 +40,11 @@ final class Referee {
     private final World world;
     private final List<State> history = new ArrayList<>(List.of(State.EMPTY));
     private final Notary notary = new Notary();
+    private final Map<State, State> parents = new HashMap<>();
+
+    /** Once histories may fork: the end of the one that was served last. The rules of a single history are then not judged. */
+    private @Nullable State tip;
+
     private Scrutineer scrutineer;
     private long servingTerm;
     private long confirmations;
@@ -47,7 +55,24 @@ final class Referee {
     }
 
     State latest() {
-        return history.getLast();
+        return tip != null ? tip : history.getLast();
+    }
+
+    void allowForks() {
+        tip = latest();
+    }
+
+    boolean allowsForks() {
+        return tip != null;
+    }
+
+    /** Whether one state has all the records of another. */
+    boolean includes(State later, State earlier) {
+        State state = later;
+        while (state != null && state.records() > earlier.records()) {
+            state = parents.get(state);
+        }
+        return earlier.equals(state);
     }
 
     boolean hasRecords() {
@@ -62,7 +87,12 @@ final class Referee {
         confirmations += term == servingTerm ? 1 : 0;
     }
 
-    void applied(Server server, State state) {
+    void applied(Server server, State before, State state) {
+        parents.put(state, before);
+        if (tip != null) {
+            tip = tip.equals(before) ? state : tip;
+            return;
+        }
         if (state.records() == history.size()) {
             State last = latest();
             NOTHING_COMMITTED_IS_LOST.require(
@@ -85,10 +115,16 @@ final class Referee {
 
     private void compare(Server server, State state) {
         State expected = history.get(Math.min(state.records(), history.size() - 1));
-        SAME_HISTORY.require(state.equals(expected), "%s has %s, and others had %s", server, state, expected);
+        SAME_HISTORY.require(
+                allowsForks() || state.equals(expected), "%s has %s, and others had %s", server, state, expected);
     }
 
     void serves(Server server, long term, State state) {
+        if (allowsForks()) {
+            tip = state;
+            servingTerm = term;
+            return;
+        }
         scrutineer.leads(server, term);
         servingTerm = Math.max(servingTerm, term);
         if (state.records() + 1 < history.size()) {
@@ -98,6 +134,12 @@ final class Referee {
     }
 
     void overhear(Server from, Server to, Message message) {
+        if (allowsForks()) {
+            if (message instanceof Message.Saved) {
+                world.moment(Rollbacks.ACKNOWLEDGES, from);
+            }
+            return;
+        }
         notary.overhear(from.id, to.id, message);
         if (message instanceof Message.Vouch vouch && to.drive.memory.holds(vouch.promise())) {
             world.note("own machine vouches", to);

@@ -59,6 +59,7 @@ final class Server {
                 (_, _) -> List.copyOf(world.servers.keySet()));
         drive.heal();
         drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options, drive.memory));
+        replicas().setClusterId("production");
         world.groups.values().forEach(group -> group.tend(this));
     }
 
