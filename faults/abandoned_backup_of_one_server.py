@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Putting back one server costs nothing, even from before the cluster was rolled back (operations.md#backups).
+"""Putting back one server costs nothing, even from before the cluster was rolled back (operations.md).
 
 All three servers are backed up on "Monday" with items 1 to 3. They run on, and are backed up on "Tuesday". The whole
 cluster is put back to Monday, and gets items 7 to 9. Then s3 loses its disk, and gets Tuesday's folder, while s1 and s2

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A part that has left a shard does not run again, also beside a server that missed its move (operations.md#backups).
+"""A part that has left a shard does not run again, also beside a server that missed its move (operations.md).
 
 A queue runs on a shard whose copies are on s4, s5 and s6, and they are backed up. Its leader s4 is killed or paused,
 and the queue moves to s1's shard. The other servers stop, and s5 and s6 are put back. s4 returns with its own folder,

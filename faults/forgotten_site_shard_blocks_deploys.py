@@ -2,7 +2,7 @@
 """A `durability: site` connector that an earlier catalog has forgotten is named by `status`, and can be deployed again.
 
 Three servers at one site are backed up, and then get their first `durability: site` queue, and so a new shard. The
-catalog is put back with every `catalog.json.gz`. docs/operations.md#backups says of forgotten connectors that "`status`
+catalog is put back with every `catalog.json.gz`. docs/operations.md says of forgotten connectors that "`status`
 names them until a later catalog is put back or they are deployed again, empty". With `--control` the shard was made
 before the backup, for another connector.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server that gets a backup from a history that was given up catches up as from any other (operations.md#backups).
+"""A server that gets a backup from a history that was given up catches up as from any other (operations.md).
 
 Three servers are backed up on "Monday" with items 1 to 3. Then s4 joins, the queue is changed, and all are backed up on
 "Tuesday". The cluster is put back to Monday, when there was no s4, and gets items 7 to 9. Then s4 starts again, with

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A connector whose definition a restored catalog lacks can be described and moved once it is deployed again.
 
-docs/operations.md#backups says so. A queue is deployed after the catalog's backup, and gets 5 items. The catalog is
+docs/operations.md says so. A queue is deployed after the catalog's backup, and gets 5 items. The catalog is
 lost and put back, and the same file is deployed again. `--control` takes the backup after the deploy.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Where another copy of a shard is newer than a backup, that one wins (docs/operations.md#backups).
+"""Where another copy of a shard is newer than a backup, that one wins (docs/operations.md).
 
 Three servers are backed up. Three more join, and take over some copies. The first three then lose their disks, and
 their whole folders are put back, while the others run on. Each queue that has a copy on those must have its 10 items,

@@ -39,7 +39,8 @@ def case() -> Verdict:
         copied = drill.drain("q/out", patience=10)[0]
 
         live.launch_all([1])
-        healthy = live.becomes_healthy(3, 20)
+        healthy = live.becomes_healthy(3)
+        say("the original is healthy:", healthy, live.waits())
         left = live.drain("q/out", patience=10)[0]
     right = not early and adopted.code == 0 and copied == ITEMS[:10] and left == ITEMS and healthy
     return right, f"the copy gave {len(early)} items before `adopt` and {len(copied)} after; the original {len(left)}"

@@ -2,7 +2,7 @@
 """A catalog from before a replacement of servers, put back with the views, deletes no copy of an intact shard.
 
 A cluster of three grows to six, and a queue is moved to the new s4. The operator then puts back the catalog from
-before, with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has forgotten
+before, with every `catalog.json.gz`. docs/operations.md says that the shards keep what it has forgotten
 "until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six
 servers from the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all
 that. With `--health` the cluster must also become healthy with the later catalog. With `--home s6` the queue is on

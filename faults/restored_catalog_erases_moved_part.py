@@ -2,7 +2,7 @@
 """A catalog from the end of a move, put back with the views, erases nothing on intact shards.
 
 The backup is a snapshot from the last stage of a move from s1 to s2. The queue later moves back to s1. The operator
-puts back the catalog with every `catalog.json.gz`. docs/operations.md#backups says that the shards keep what it has
+puts back the catalog with every `catalog.json.gz`. docs/operations.md says that the shards keep what it has
 forgotten "until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--control`
 takes the backup just after the move instead.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Putting back the catalog costs no items, even if it was lost in the middle of a change (docs/operations.md#backups).
+"""Putting back the catalog costs no items, even if it was lost in the middle of a change (docs/operations.md).
 
 A queue with 60 items is being changed when all servers crash and all copies of the catalog are lost. The operator puts
 back an earlier `groups/shard-0` and leaves `catalog.json.gz` alone. The change must finish or be called off, if need be

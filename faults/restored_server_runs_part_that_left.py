@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A part that has left a shard does not run again when the shard is put back (docs/operations.md#backups).
+"""A part that has left a shard does not run again when the shard is put back (docs/operations.md).
 
 The last server is backed up while it runs a queue, which then moves to s1's shard. That shard and the catalog are never
 harmed. All copies of the last server's shard are lost. The operator puts back its whole folder, and starts all servers,

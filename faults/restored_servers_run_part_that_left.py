@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A part that has left a shard does not run again when all that shard's servers are put back (operations.md#backups).
+"""A part that has left a shard does not run again when all that shard's servers are put back (operations.md).
 
 A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and s6. They are backed up while it runs a
 queue, which then moves to s1's shard. That shard and the catalog each have at most one copy there. s4 to s6 lose their

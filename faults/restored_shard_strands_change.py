@@ -3,7 +3,7 @@
 
 The backup has 5 items in a queue. They are taken, and the queue is changed to hold 2. All servers crash during that
 change, and the old shard's copies are lost. After the backup is put back the queue must run, or else `undeploy --force`
-must work, as docs/operations.md#backups says. `--control` takes the backup after the items were taken.
+must work, as docs/operations.md says. `--control` takes the backup after the items were taken.
 """
 
 import signal

@@ -2,7 +2,7 @@
 """Once the later catalog is back, a `durability: site` queue can be deployed, whatever shards the earlier one made.
 
 A cluster gains a second site of three. The catalog from before is put back with all `catalog.json.gz`, and then
-the later one, as docs/operations.md#backups allows. Then `durability: site` queues are deployed, and each must take a
+the later one, as docs/operations.md allows. Then `durability: site` queues are deployed, and each must take a
 put. With `--control` the later catalog is put back both times.
 """
 

@@ -19,3 +19,5 @@ The script still failed now and then, for three more reasons.
 **Cost.** What the old folders acknowledged in between is lost. Two of the shard's three copies were old, so one history has to go.
 
 **Tests.** `CensusTest`, `CatalogTest.theLaterViewWinsThoughItIsHeardSecondAndHasHeardOfTheFirst`, and for the wait the script.
+
+**Since 0.4.0** the old folders acknowledge nothing until the later servers answer or an operator adopts them, and these rules are gone. See [stop-and-ask.md](stop-and-ask.md).

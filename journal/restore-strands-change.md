@@ -14,3 +14,5 @@ this lost 60 items and said "dropped 0" (`faults/stranded_change_drops_unsaid.py
 **Cost.** A change pauses its connector for two more commits.
 
 **Test.** `RestoreTest.aChangeWhoseDefinitionIsLostEndsWhereItsShardsAre` and `aChangeThatARestoredShardCannotMakeIsCalledOff`.
+
+**Since 0.4.0** a shard that was put back stops, and `recover --all` starts afresh the parts that it lacks, so `--force` is not needed (`RecoverAllTest`).

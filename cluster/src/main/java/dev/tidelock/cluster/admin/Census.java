@@ -216,10 +216,13 @@ final class Census {
         Map<String, CopyReport> copies = copies(shard.id());
         CopyReport lead = leader == null ? null : copies.get(leader);
         List<String> needs = new ArrayList<>();
+        List<String> heldBack = new ArrayList<>();
         for (String server : shard.copies()) {
             CopyReport copy = copies.get(server);
             if (!surveys.containsKey(server)) {
                 needs.add("server " + server + ", which does not answer");
+            } else if (copy == null && faults.containsKey(server)) {
+                heldBack.add(server);
             } else if (copy == null && shard.isOnlyOn(server)) {
                 needs.add("the only copy, on " + server + ", which may be an old one and so waits for "
                         + (shard.id() == Shard.CATALOG
@@ -235,7 +238,7 @@ final class Census {
         }
         // The catalog's row speaks for servers that lead nothing.
         faults.forEach((server, fault) -> {
-            if (shard.id() == Shard.CATALOG || server.equals(leader)) {
+            if (shard.id() == Shard.CATALOG || server.equals(leader) || heldBack.indexOf(server) == 0) {
                 needs.add("server " + server + ", which " + fault);
             }
         });
