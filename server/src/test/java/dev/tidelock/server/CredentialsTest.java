@@ -164,6 +164,8 @@ class CredentialsTest {
         }
         assertThat(http.post("why", "{'port': 'payroll/in'}").status()).isEqualTo(403);
         assertThat(http.post("undeploy", "{'name': 'payroll'}").status()).isEqualTo(403);
+        assertThat(http.post("adopt", "{'confirm': true}").status()).isEqualTo(403);
+        assertThat(http.post("recover", "{'all': true}").status()).isEqualTo(403);
         assertThat(http.post("drain", "{'server': 's1'}").status()).isEqualTo(403);
         assertThat(as(Files.readString(folder.resolve(Authority.ADMIN_TOKEN)).strip())
                         .post("status", "{}")

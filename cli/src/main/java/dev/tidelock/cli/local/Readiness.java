@@ -1,5 +1,6 @@
 package dev.tidelock.cli.local;
 
+import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,10 @@ final class Readiness {
         }
         int asked = layout.indexes().filter(removed.negate()).findFirst().orElse(0);
         Optional<Status.Reply> status = Probe.status(layout.http(asked));
+        if (status.filter(this::awaitsAdoption).isPresent()) {
+            throw Failure.refused("every server's folder was copied or put back. They run, and serve once you have run"
+                    + " `tidelock adopt`");
+        }
         if (serversReady < layout.servers()) {
             return Optional.of(Layout.id(serversReady) + " to be ready"
                     + status.map(this::causes).orElse(""));
@@ -57,6 +62,11 @@ final class Readiness {
         return status.underReplicated() > 0 && patient
                 ? Optional.of("every copy to catch up" + causes(status))
                 : Optional.empty();
+    }
+
+    /** The catalog's row has each server's reason. */
+    private boolean awaitsAdoption(Status.Reply status) {
+        return String.valueOf(status.catalog().waitingFor()).split("`adopt`", -1).length > layout.servers();
     }
 
     private String causes(Status.Reply status) {
