@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A buffer's ends are on two shards with no server in common. Every copy of the reading end's shard is put back from a
-backup, while the writing end's runs on. That costs what the shard did since. But a put that comes once `status` has
-named the connector is delivered or refused (B2). `--control` only restarts the reading end's servers.
+backup, while the writing end's runs on. That costs what the shard did since. But a put that comes after
+`recover` is delivered or refused (B2). `--control` only restarts the reading end's servers.
 
-With `--way older` the backup is from before the deploy. With `--way recover` the shard is started empty instead."""
+With `--way older` the backup is from before the deploy. With `--way recover` the shard is started empty instead.
+With `--way blocks` the files do not look like copies, so that only the neighbour can stop the shard."""
 
 import time
 
@@ -15,7 +16,7 @@ PUTS = 50
 
 
 def case() -> Verdict:
-    args = options(control=False, way=("backup", "older", "recover"))
+    args = options(control=False, way=("backup", "blocks", "older", "recover"))
     with BackedUp(heap="256m") as c:
 
         def launch(server: int) -> None:
@@ -48,9 +49,13 @@ def case() -> Verdict:
         else:
             for server in holders:
                 if not args.control:
-                    c.put_back(args.way, server, f"groups/shard-{reading['shard']}")
+                    c.put_back(args.way.replace("blocks", "backup"), server, f"groups/shard-{reading['shard']}")
+                if args.way == "blocks":
+                    c.reseal(server)
                 launch(server)
-        require(until(lambda: c.healthy() if args.control else " q" in "".join(c.waits()), 60), c.waits())
+            require(args.control or until(c.recover_stopped, 60), c.waits())
+        whole = args.control or args.way in ("backup", "blocks")
+        require(until(lambda: c.healthy() if whole else " q" in "".join(c.waits()), 60), c.waits())
         time.sleep(3)
         say("status:", c.waits())
 
@@ -59,7 +64,8 @@ def case() -> Verdict:
         lost = [item for item in acknowledged if item not in items]
         if lost:
             say("undeploy --force:", c.cli("undeploy", "q", "--force").out.strip())
-    return not lost, f"{len(lost)} of {len(acknowledged)} new acknowledged puts were never delivered"
+    figure = f"{len(lost)} of {len(acknowledged)} new acknowledged puts were never delivered"
+    return not lost and bool(acknowledged) == whole, figure
 
 
 if __name__ == "__main__":

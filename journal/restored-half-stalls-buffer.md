@@ -14,3 +14,5 @@ A link accepts an earlier term once the later one has been silent for 5 s, which
 In the simulator, with either shard of a cut `sync` put back to each millisecond of a step, that step could be left half done, and a later step of new clients always completed.
 
 **Tests.** `RestoreTest.aBufferOfWhichOneHalfIsOldIsNamedAndCanBeDeployedAgain` and `LinksTest`.
+
+**Since 0.4.0** a neighbour's word [stops the shard](neighbours-as-evidence.md), also at a cut wire, and after `recover` the buffer goes on.

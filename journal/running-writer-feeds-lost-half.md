@@ -1,6 +1,6 @@
 # A split buffer acknowledges puts after its reading half is gone altogether
 
-**Open.** Found by an independent model tester of [the fix for halves that disagree](running-writer-feeds-restored-buffer.md). Release 0.2.0 has it too.
+**Fixed in 0.4.0** by [a notice from the shard that lacks the part](neighbours-as-evidence.md). Found by an independent model tester of [the fix for halves that disagree](running-writer-feeds-restored-buffer.md). Release 0.2.0 has it too.
 
 **How it shows.** The reading half's shard is put back to before the deploy, or `recover` starts it empty. `status` names the connector, yet 50 of 50 later puts are acknowledged and never delivered.
 `undeploy --force` counts them.
@@ -10,6 +10,6 @@
 **A failed attempt.** The writing half gave up its places whenever it greeted a new leader of the other shard. A put with a timeout of 0 was then refused in an ordinary failover, beside free places
 (`SplitBufferTest.butItKeepsItsPlacesWhileTheReadingHalfFailsOver`). That is far more common than this loss.
 
-**Not built.** The shard that knows of the loss could answer for the missing half. That needs a new message, which must never be sent for a part that is only still to be installed or to arrive.
+**Not built in 0.3.0.** The shard that knows of the loss could answer for the missing half. That needs a new message, which must never be sent for a part that is only still to be installed or to arrive.
 
-**Test.** `running_writer_feeds_restored_buffer --way older` is expected to fail. `--way recover` shows it too.
+**Test.** `running_writer_feeds_restored_buffer --way older` and `--way recover`.

@@ -319,7 +319,7 @@ class RestoreTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"in", "out"})
-    void aBufferOfWhichOneHalfIsOldIsNamedAndCanBeDeployedAgain(String port) throws IOException {
+    void aBufferOfWhichOneHalfIsOldGoesOnAfterRecover(String port) throws IOException {
         PlacementRule[] split = {TestCluster.at("in", "a"), TestCluster.at("out", "b")};
         try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
             cluster.deploy("queue", QUEUE, split);
@@ -338,10 +338,15 @@ class RestoreTest {
             putBack(cluster, leader, shard);
             cluster.start(SERVERS);
             recover(cluster, half.id(), leader);
-            cluster.awaitStatus(status -> status.shards().stream()
-                    .anyMatch(each -> String.valueOf(each.waitingFor()).contains("undeploy queue with --force")));
-            cluster.admin().undeploy(new Undeploy("queue", true));
-            cluster.deploy("queue", QUEUE, split);
+            // A reading half from the backup has forgotten the reader, and a writing half the writer.
+            boolean writing = port.equals("in");
+            for (int seq = 2; writing && seq <= 8; seq++) {
+                assertThat(take(cluster, "queue", seq)).isEqualTo(String.valueOf(seq));
+            }
+            put(cluster, "queue", writing ? 1 : 10);
+            String wanted = writing ? "1" : "10";
+            // Before it come the items that had yet to cross.
+            assertThat(IntStream.iterate(writing ? 9 : 1, seq -> seq + 1).limit(9).anyMatch(seq -> take(cluster, "queue", seq).equals(wanted))).isTrue();
             cluster.awaitWhole();
         }
     }

@@ -94,6 +94,15 @@ public interface Admin {
 
     void remove(long deployment, Runnable saved);
 
+    /**
+     * A copy of that shard says that it waits for an operator. Unless its leader is heard, the buffers that lead there take
+     * no more items until it answers, since their reading halves may be gone.
+     */
+    void noteStopped(int shard);
+
+    /** That shard has lost its part of the connector, whose buffers that lead there take no more items. */
+    void noteLost(int shard, String connector);
+
     Mover mover();
 
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */

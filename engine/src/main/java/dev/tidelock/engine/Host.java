@@ -43,6 +43,19 @@ public interface Host {
     /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
     void runAside(long deployment, Job job);
 
+    /**
+     * A neighbour has proved that this shard lost records of the connector. Returns whether an operator has accepted that.
+     * If not, the host stops the shard.
+     */
+    default boolean acceptsRollback(String connector) {
+        return false;
+    }
+
+    /** Whether any server that has a copy of the shard seems to be out of reach. */
+    default boolean missesCopyOf(int shard) {
+        return true;
+    }
+
     /** Whether the shard, which is being sent frames and has not answered lately, seems to have no reachable leader. */
     boolean suspects(int shard);
 }

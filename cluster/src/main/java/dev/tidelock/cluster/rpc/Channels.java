@@ -5,6 +5,7 @@ public final class Channels {
     public static final int FRAMES = 0;
     public static final int LEADERS = 1;
     static final int CALLS = 2;
+    public static final int LOSSES = 3;
 
     private Channels() {}
 }

@@ -50,6 +50,7 @@ public final class Copies {
     private final Map<Integer, Long> assignedAt = new ConcurrentHashMap<>();
 
     private final Fitness fitness;
+    private final LossNotices notices;
     private final DataFolder folder;
 
     public Copies(
@@ -63,6 +64,7 @@ public final class Copies {
             IntPredicate cleared) {
         this.self = transport.serverId();
         this.replication = replication;
+        notices = new LossNotices(transport, leaders, this::host);
         fitness = new Fitness(folder);
         this.folder = folder;
         this.context = new Copy.Context(
@@ -143,6 +145,16 @@ public final class Copies {
     /** The latest version of the catalog at which a copy here took an order. */
     public long latestOrder() {
         return all().stream().mapToLong(Copy::latestOrder).max().orElse(0);
+    }
+
+    /** Tells the shard's neighbours if it has stopped, or lacks parts. */
+    void announceLosses(Catalog catalog, CopyReport report) {
+        Copy copy = get(report.shard());
+        if (report.stop() != null && report.stop() != CopyReport.Stop.UNCLEARED) {
+            notices.send(catalog, report.shard(), LossNotices.WHOLE_SHARD);
+        } else if (copy != null && report.leading() && report.waitingFor() != null) {
+            copy.lost(catalog).forEach(connector -> notices.send(catalog, report.shard(), connector));
+        }
     }
 
     /** See {@link Copy#reviewService}. */

@@ -236,6 +236,11 @@ public final class Copy implements LocalCopy {
                 : 0;
     }
 
+    /** The connectors whose parts should run here, and are missing. */
+    List<String> lost(Catalog catalog) {
+        return machine instanceof ShardMachine data ? Losses.lost(shard, data.holdings(), catalog) : List.of();
+    }
+
     List<StoredPart> parts() {
         return machine instanceof ShardMachine data ? data.holdings().parts() : List.of();
     }
@@ -428,6 +433,18 @@ public final class Copy implements LocalCopy {
         @Override
         public Group group() {
             return Copy.this.group();
+        }
+
+        @Override
+        public boolean acceptsRollback(String connector) {
+            stop(connector, "a neighbouring shard knows of a later state of " + connector);
+            context.loop().execute(Copy.this::reviewService);
+            return Losses.isAccepted(shard, connector, context.view().get());
+        }
+
+        @Override
+        public boolean missesCopyOf(int neighbour) {
+            return context.view().get().copies(neighbour).stream().anyMatch(context.frames()::isOutOfReach);
         }
 
         @Override

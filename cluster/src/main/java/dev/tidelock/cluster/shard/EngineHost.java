@@ -41,6 +41,16 @@ public final class EngineHost implements Leadership {
         /** See {@link Host#suspects}. */
         boolean suspects(int shard);
 
+        /** See {@link Host#acceptsRollback}. */
+        default boolean acceptsRollback(String connector) {
+            return false;
+        }
+
+        /** See {@link Host#missesCopyOf}. */
+        default boolean missesCopyOf(int shard) {
+            return true;
+        }
+
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
     }
@@ -336,6 +346,16 @@ public final class EngineHost implements Leadership {
         @Override
         public void runAside(long deployment, Job job) {
             jobs.start(deployment, job);
+        }
+
+        @Override
+        public boolean acceptsRollback(String connector) {
+            return surroundings.acceptsRollback(connector);
+        }
+
+        @Override
+        public boolean missesCopyOf(int neighbour) {
+            return surroundings.missesCopyOf(neighbour);
         }
 
         @Override

@@ -44,10 +44,11 @@ final class Frames {
     /** Whether the shard has no known leader, or the failure detector suspects that one's server. */
     boolean suspects(int shard) {
         String server = leaders.leader(shard);
-        return server == null
-                || (!server.equals(transport.serverId())
-                        && transport.suspectedFromNanos(server)
-                                <= transport.loop().nowNanos());
+        return server == null || isOutOfReach(server);
+    }
+
+    boolean isOutOfReach(String server) {
+        return !server.equals(transport.serverId()) && transport.suspectedFromNanos(server) <= transport.loop().nowNanos();
     }
 
     /** Writes the message's header, and returns the server to send it to, if one is known. */

@@ -263,7 +263,7 @@ public final class Leaders {
         return found == null ? List.of() : found.holders();
     }
 
-    private static List<Integer> neighbours(Catalog catalog, int shard) {
+    static List<Integer> neighbours(Catalog catalog, int shard) {
         return catalog.deployments().stream()
                 .flatMap(deployment -> deployment.layout().parts().stream())
                 .filter(part -> part.shard() == shard)

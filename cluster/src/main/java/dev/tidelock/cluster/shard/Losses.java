@@ -103,7 +103,7 @@ final class Losses {
     }
 
     /** The connectors of which a part should run on the shard, and is not there. */
-    private static List<String> lost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+    static List<String> lost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
         var parts = Multimaps.index(holdings.parts(), StoredPart::connector);
         return catalog.deployments().stream()
                 .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
@@ -118,8 +118,7 @@ final class Losses {
     }
 
     static String waitingForOutOfStep(List<String> connectors) {
-        return "an operator to undeploy " + names(connectors)
-                + " with --force, since one of its shards has lost part of its state";
+        return "the other shard of " + names(connectors) + " to be recovered, since a buffer's halves disagree";
     }
 
     private static String names(Collection<String> all) {

@@ -188,6 +188,7 @@ public final class Steward implements AutoCloseable {
             List<CopyReport> reports = copies.reports();
             // A copy that lost its disk may know nobody else from whom to learn the catalog.
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
+            reports.forEach(report -> copies.announceLosses(catalog, report));
             gauges.sample(catalog, reports);
             copies.all().forEach(Copy::prepareForFailover);
             copies.reviewService();

@@ -41,9 +41,6 @@ public final class BufferEnd extends OwnEnd {
     @Nullable
     BufferHalf half;
 
-    /** For the writing half of a split buffer: the reading half has places for the items below this index. */
-    long credit;
-
     /** Runs while this end is no reason, since that has kept a round from the other. */
     private Timers.@Nullable Timer yielding;
 
@@ -267,7 +264,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         public long limit() {
-            return half == null || isOverLimit() ? placesLimit() : credit;
+            return half instanceof BufferHalf.Writing writing && !isOverLimit() ? writing.limit() : placesLimit();
         }
 
         @Override

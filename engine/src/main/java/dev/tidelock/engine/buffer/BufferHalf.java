@@ -58,7 +58,11 @@ abstract sealed class BufferHalf {
         end.region.send(peer, message);
     }
 
-    /** Keeps each item until the reading half has saved it. */
+    /**
+     * Keeps each item until the reading half has saved it. It saves its credit, so that a new leader fills the free places
+     * without having heard that half. It also saves where those items begin: if this shard was put back, the reading half
+     * has other items of their numbers.
+     */
     static final class Writing extends BufferHalf {
         private static final long BYTES_IN_FLIGHT = 8L << 20;
 
@@ -67,11 +71,21 @@ abstract sealed class BufferHalf {
 
         private final Chore sendRest = new Chore(context.timers.afterMillis(2), this::sendSaved);
         private final Runnable sendWithRoom = this::sendSaved;
+        private final Runnable allowRenumbering = this::allowRenumbering;
         private final ItemWindow window;
         private long bytesInWindow;
         private boolean paused;
         private long saved;
         private long sent;
+
+        /** No leader has sent an item from here on. It is known until the halves first agree in this term. */
+        private long unsentFrom;
+
+        /** No item may leave until this record is saved, since it says what their numbers mean. */
+        private long numberingRecord;
+
+        private boolean mayRenumber;
+        private boolean trustsCredit;
         private boolean heard;
         private boolean outOfStep;
 
@@ -79,17 +93,22 @@ abstract sealed class BufferHalf {
             super(end, end.buffer.readerShard());
             this.window = window;
             saved = end.store.items().end();
+            long marked = end.store.credit().unsentFrom();
+            unsentFrom = marked == Effect.Credit.UNMARKED ? saved : marked;
         }
 
         @Override
         void greet() {
             heard = false;
             addToWindow(-bytesInWindow);
-            send(Messages.Message.newBuilder().setItems(items()));
+            send(Messages.Message.newBuilder().setItems(items(end.store.items().start())));
         }
 
         @Override
         void report() {
+            if (unsentFrom != Effect.Credit.UNMARKED && end.region.part.isAlive()) {
+                save(end.store.credit().limit(), end.store.credit().offset());
+            }
             long written = end.store.items().end();
             context.afterCommit(() -> {
                 saved = written;
@@ -104,31 +123,67 @@ abstract sealed class BufferHalf {
 
         @Override
         boolean hasWayOut() {
-            return heard && !paused && end.credit > end.store.items().end();
+            return heard && !paused && end.store.credit().limit() > end.store.items().end();
+        }
+
+        /** It has places for the items below this index. */
+        long limit() {
+            return trustsCredit ? end.store.credit().limit() : 0;
+        }
+
+        void trustSavedCredit() {
+            if (!trustsCredit) {
+                trustsCredit = true;
+                end.region.roomChanged();
+                end.lane.refresh();
+                end.region.part.noteActivity();
+            }
+        }
+
+        /** Returns whether it had any. */
+        boolean cancelCredit() {
+            boolean had = end.store.credit().limit() > 0;
+            save(0, end.store.credit().offset());
+            end.lane.refresh();
+            return had;
         }
 
         void receive(Messages.Credit credit) {
-            outOfStep = credit.getReceived() > end.store.items().end()
-                    || credit.getReceived() < end.store.items().start();
+            Effect.Credit before = end.store.credit();
+            long claimed = credit.getReceived() - before.offset();
+            long mostSent = unsentFrom == Effect.Credit.UNMARKED ? end.store.items().end() : unsentFrom;
+            long received = Math.max(end.store.items().start(), Math.min(claimed, mostSent));
+            outOfStep = (claimed > received && !mayRenumber) || (claimed < received && !credit.getRewinds());
+            mayRenumber = false;
             if (outOfStep) {
                 // One of the two leaders is deposed and has yet to hear of it, or its shard has lost what it had saved.
-                end.credit = 0;
-                end.lane.refresh();
+                var _ = cancelCredit();
+                if (claimed > received) {
+                    end.region.part.revisions.noteRollback(allowRenumbering);
+                }
                 return;
             }
-            if (credit.getReceived() > end.store.items().start()) {
+            long offset = credit.getReceived() - received;
+            long limit = credit.getLimit() - offset;
+            unsentFrom = Effect.Credit.UNMARKED;
+            trustsCredit = true;
+            save(limit, offset);
+            if (offset != before.offset() || before.unsentFrom() != Effect.Credit.UNMARKED) {
+                numberingRecord = context.openRecord();
+                changed();
+            }
+            if (received > end.store.items().start()) {
                 long bytesBefore = end.store.items().heapBytes();
-                end.region.part.write(new Effect.Delivered(end.store.index(), credit.getReceived()));
+                end.region.part.write(new Effect.Delivered(end.store.index(), received));
                 addToWindow(
                         -Math.min(bytesInWindow, bytesBefore - end.store.items().heapBytes()));
             }
             if (!heard) {
                 heard = true;
-                sent = credit.getReceived();
-            } else if (credit.getLimit() > end.credit) {
-                end.noteFreed(credit.getLimit() - end.credit);
+                sent = received;
+            } else if (limit > before.limit()) {
+                end.noteFreed(limit - before.limit());
             }
-            end.credit = credit.getLimit();
             paused = credit.getPaused();
             end.region.roomChanged();
             end.weigh();
@@ -138,8 +193,20 @@ abstract sealed class BufferHalf {
             sendSaved();
         }
 
+        private void allowRenumbering() {
+            mayRenumber = true;
+            greet();
+        }
+
+        private void save(long limit, long offset) {
+            Effect.Credit credit = new Effect.Credit(end.store.index(), limit, unsentFrom, offset);
+            if (!credit.equals(end.store.credit())) {
+                end.region.part.write(credit);
+            }
+        }
+
         private void sendSaved() {
-            if (!heard || paused) {
+            if (!heard || paused || !context.isSaved(numberingRecord)) {
                 return;
             }
             var items = end.store.items();
@@ -151,7 +218,7 @@ abstract sealed class BufferHalf {
             while (sent < stop
                     && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)
                     && window.hasRoomFor(sendWithRoom)) {
-                Messages.Items.Builder message = items().setFirst(sent);
+                Messages.Items.Builder message = items(sent);
                 long bytes = 0;
                 for (; sent < stop && bytes < MESSAGE_BYTES; sent++) {
                     message.addItems(Wire.item(items.at(sent)));
@@ -167,14 +234,16 @@ abstract sealed class BufferHalf {
             window.add(bytes);
         }
 
-        private Messages.Items.Builder items() {
-            return Messages.Items.newBuilder().setBuffer(end.buffer.name());
+        private Messages.Items.Builder items(long first) {
+            return Messages.Items.newBuilder().setBuffer(end.buffer.name()).setFirst(first + end.store.credit().offset());
         }
     }
 
     /** Has the buffer's items, and grants its free places as credit. */
     static final class Reading extends BufferHalf {
         private final Chore endPause = new Chore(context.timers.afterMillis(100), this::endPause);
+        private final Runnable rewind = this::rewind;
+        private boolean rewinds;
 
         private Reading(BufferEnd end) {
             super(end, end.buffer.writerShard());
@@ -191,7 +260,9 @@ abstract sealed class BufferHalf {
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
                     .setLimit(end.placesLimit())
-                    .setPaused(isSwamped());
+                    .setPaused(isSwamped())
+                    .setRewinds(rewinds);
+            rewinds = false;
             if (credit.getPaused()) {
                 endPause.schedule();
             }
@@ -201,6 +272,9 @@ abstract sealed class BufferHalf {
 
         void receive(Messages.Items message) {
             long index = message.getFirst();
+            if (message.getItemsCount() == 0 && index > Math.max(0, end.store.items().end())) {
+                end.region.part.revisions.noteRollback(rewind);
+            }
             for (Messages.Item item : message.getItemsList()) {
                 if (index++ == end.store.items().end()) {
                     end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));
@@ -209,6 +283,11 @@ abstract sealed class BufferHalf {
             end.weigh();
             end.lane.refresh();
             end.region.part.noteActivity();
+            changed();
+        }
+
+        private void rewind() {
+            rewinds = true;
             changed();
         }
 

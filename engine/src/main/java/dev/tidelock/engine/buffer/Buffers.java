@@ -9,19 +9,59 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The buffers of one part. It joins the ends of those that are whole, and passes the halves what their peers say. */
 public final class Buffers {
+    /** By then a shard whose copies are all in reach has answered, or said that it has stopped. */
+    private static final long WORD_DUE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long LOOK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Map<String, BufferHalf> halves = new LinkedHashMap<>();
 
     public Buffers(LivePart part, List<OwnEnd> ends) {
         join(ends);
         Rings.mark(ends);
         part.account.onRationing(new Passes(part, ends).chore);
+        long dueNanos = part.context.nowNanos + WORD_DUE_NANOS;
+        if (!withUnusedCredit().isEmpty()) {
+            part.context.timers.after(0, () -> reviewSavedCredit(part, dueNanos));
+        }
+    }
+
+    /** A new leader goes by a saved credit only if it cannot expect word of the reading half, which may have been put back. */
+    private void reviewSavedCredit(LivePart part, long dueNanos) {
+        if (!part.isAlive()) {
+            return;
+        }
+        withUnusedCredit().stream()
+                .filter(half -> part.context.nowNanos >= dueNanos || part.context.host.missesCopyOf(part.whereabouts.shardOf(half.peer)))
+                .forEach(BufferHalf.Writing::trustSavedCredit);
+        if (!withUnusedCredit().isEmpty()) {
+            part.context.timers.after(LOOK_EVERY_NANOS, () -> reviewSavedCredit(part, dueNanos));
+        }
+    }
+
+    private List<BufferHalf.Writing> withUnusedCredit() {
+        return halves.values().stream()
+                .filter(BufferHalf.Writing.class::isInstance)
+                .map(BufferHalf.Writing.class::cast)
+                .filter(half -> half.limit() < half.end.store.credit().limit())
+                .toList();
     }
 
     public void greet(int neighbour) {
         halves.values().stream().filter(half -> half.peer == neighbour).forEach(BufferHalf::greet);
+    }
+
+    /** The neighbour may have lost its reading halves. One that it still has grants its places again. */
+    public void cancelCredit(int neighbour) {
+        for (BufferHalf half : halves.values()) {
+            if (half.peer == neighbour && half instanceof BufferHalf.Writing writing && writing.cancelCredit()) {
+                writing.greet();
+            }
+        }
     }
 
     public void receive(Messages.Items items) {

@@ -40,7 +40,7 @@ public final class Remains {
                 end.name(),
                 stored.items().size() + pushed - popped,
                 0,
-                stored.items().start() + popped);
+                stored.items().start() + stored.credit().offset() + popped);
     }
 
     /**

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Tracers;
+import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
@@ -43,6 +45,7 @@ public final class LivePart {
     public final Budget budget;
     public final Budget.Account account;
     public final Tracers tracers;
+    public final Revisions revisions;
     public long waitingBytes;
     public long keptBytes;
     public long steps;
@@ -69,6 +72,7 @@ public final class LivePart {
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.whereabouts = new Whereabouts(store);
         this.clock = new LogicalClock(this);
+        this.revisions = new Revisions(this);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
         store.sharing().count(store.ends());
@@ -113,13 +117,24 @@ public final class LivePart {
             tap.accept(effect);
         }
         int changedEnd = switch (effect) {
-            case Effect.Use use -> use.end();
+            case Effect.Use use -> {
+                revisions.noteStep();
+                yield use.end();
+            }
+            case Effect.Resolve _ -> {
+                revisions.noteStep();
+                yield -1;
+            }
             case Effect.AddClient add -> add.end();
             default -> -1;
         };
         if (changedEnd >= 0) {
             changedInRecord[changedEnd] = context.openRecord();
         }
+    }
+
+    void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {
+        context.links.send(whereabouts.shardOf(neighbour), whereabouts.address(message, neighbour), urgency);
     }
 
     /** To be called in the turn of the steps, so that a later leader goes on from the right number. */

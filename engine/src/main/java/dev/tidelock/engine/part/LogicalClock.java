@@ -114,9 +114,6 @@ public final class LogicalClock {
 
     private void tell(int neighbour, boolean greeting) {
         var time = Messages.Time.newBuilder().setNanos(nowNanos()).setGreeting(greeting);
-        context.links.send(
-                part.whereabouts.shardOf(neighbour),
-                part.whereabouts.address(Messages.Message.newBuilder().setTime(time), neighbour),
-                Urgency.NOW);
+        part.send(neighbour, Messages.Message.newBuilder().setTime(time), Urgency.NOW);
     }
 }

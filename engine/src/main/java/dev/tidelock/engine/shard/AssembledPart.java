@@ -155,6 +155,11 @@ final class AssembledPart {
         live.clock.greet(neighbour);
         regions.values().forEach(region -> region.negotiation.greet(neighbour));
         buffers.greet(neighbour);
+        live.revisions.greet(neighbour);
+    }
+
+    void cancelCredit(int shard) {
+        live.whereabouts.neighboursAt(shard).forEach(buffers::cancelCredit);
     }
 
     void lose(int neighbour) {
@@ -186,6 +191,7 @@ final class AssembledPart {
         }
         switch (message.getBodyCase()) {
             case TIME -> live.clock.receive(neighbour, message.getTime());
+            case REVISION -> live.revisions.receive(neighbour, message.getRevision());
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation.receive(neighbour, message);

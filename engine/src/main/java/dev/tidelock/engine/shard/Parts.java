@@ -146,6 +146,20 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void noteStopped(int shard) {
+        if (!context.links.isUp(shard)) {
+            alive().forEach(part -> part.cancelCredit(shard));
+        }
+    }
+
+    @Override
+    public void noteLost(int shard, String connector) {
+        byConnector.getOrDefault(connector, List.of()).stream()
+                .filter(part -> part.live.isAlive())
+                .forEach(part -> part.cancelCredit(shard));
+    }
+
+    @Override
     public Mover mover() {
         return moves;
     }

@@ -132,6 +132,20 @@ public sealed interface Effect {
     record Delivered(int end, long index) implements Effect {}
 
     /**
+     * What the writing half of a split buffer knows of the reading half.
+     *
+     * @param limit that half has places for the items below this index
+     * @param unsentFrom no item from this index on has been sent, unless it is {@link #UNMARKED}
+     * @param offset that half's number for an item, less this one's. Only a rollback makes it other than 0.
+     */
+    record Credit(int end, long limit, long unsentFrom, long offset) implements Effect {
+        public static final long UNMARKED = -1;
+    }
+
+    /** This part, or the neighbour of that name, has reached this {@linkplain dev.tidelock.engine.part.Revisions revision}. */
+    record Revision(int origin, long number) implements Effect {}
+
+    /**
      * A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. It is written
      * again if it binds a take that came late.
      */

@@ -22,6 +22,7 @@ public final class EndStore {
     private final Sharing sharing;
     private final End.Kind kind;
     private @Nullable Value content;
+    private Effect.@Nullable Credit credit;
 
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
     private @Nullable Ledger first;
@@ -96,6 +97,11 @@ public final class EndStore {
         return items;
     }
 
+    /** Of a split buffer's writing half. */
+    public Effect.Credit credit() {
+        return credit == null ? new Effect.Credit(index, 0, Effect.Credit.UNMARKED, 0) : credit;
+    }
+
     public @Nullable Value content() {
         return content;
     }
@@ -128,6 +134,9 @@ public final class EndStore {
                 out.accept(new Effect.Restart(index, firstIndex));
                 for (long item = items.start(); item < items.end(); item++) {
                     out.accept(new Effect.Append(index, items.at(item)));
+                }
+                if (credit != null) {
+                    out.accept(credit);
                 }
             }
             case CELL -> out.accept(new Effect.Use(index, 0, 0, 0, content, null));
@@ -179,6 +188,10 @@ public final class EndStore {
         ledgers.remove(lane);
         generations().forget(lane);
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
+    }
+
+    void setCredit(Effect.Credit next) {
+        credit = next;
     }
 
     void use(Effect.Use use) {

@@ -52,6 +52,8 @@ public final class Format {
     // From version 5 on.
     static final int SINCE_ARRIVAL = 33;
     static final int TIME = 34;
+    static final int CREDIT = 35;
+    static final int REVISION = 36;
     static final int SAVE_AT = 39;
 
     // Only in the snapshots of restored shards, from version 5 on.

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class PartStore {
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
     private final Map<Coordinator, RoundId> marks = new LinkedHashMap<>();
     private final Map<Integer, Effect.Locate> locations = new LinkedHashMap<>(0);
+    private final Map<Integer, Long> revisions = new TreeMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing sharing = new Sharing();
     private Stage stage = Stage.RUNNING;
@@ -100,6 +102,11 @@ public final class PartStore {
         return location(part().shard());
     }
 
+    /** Of this part or a neighbour, by its name. */
+    public long revision(int origin) {
+        return revisions.getOrDefault(origin, 0L);
+    }
+
     public Sharing sharing() {
         return sharing;
     }
@@ -160,6 +167,8 @@ public final class PartStore {
                 ends.get(withdraw.end()).ledger(withdraw.lane()).withdraw(withdraw);
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
+            case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
+            case Effect.Revision revision -> revisions.put(revision.origin(), revision.number());
             case Effect.Prepare prepare -> {
                 if (prepared.put(prepare.round(), prepare) == null) {
                     marks.put(Coordinator.of(prepare.round()), prepare.round());
@@ -223,6 +232,7 @@ public final class PartStore {
         if (timeNanos != 0) {
             out.accept(new Effect.Time(timeNanos));
         }
+        revisions.forEach((origin, number) -> out.accept(new Effect.Revision(origin, number)));
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));

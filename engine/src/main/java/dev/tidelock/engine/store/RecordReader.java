@@ -90,6 +90,8 @@ public final class RecordReader {
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
+            case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
+            case Format.REVISION -> new Effect.Revision(small(), number());
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));

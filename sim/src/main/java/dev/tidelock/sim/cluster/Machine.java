@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** An engine's host. Its processor's clock moves when it is read, and it suspects a shard whose frames have stopped. */
 final class Machine implements Host {
@@ -17,6 +18,11 @@ final class Machine implements Host {
     private final Map<Integer, Long> heardNanos = new HashMap<>();
     private long processorNanos;
 
+    /** No fault of the simulator's rolls a shard back. A test that does plays the operator. */
+    Predicate<String> operator = connector -> {
+        throw new AssertionError("a neighbour takes an intact part of " + connector + " for one that was put back");
+    };
+
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
         this.turnNanos = turnNanos;
         this.simulatedNanos = simulatedNanos;
@@ -26,6 +32,11 @@ final class Machine implements Host {
 
     void heard(int shard) {
         heardNanos.put(shard, simulatedNanos.getAsLong());
+    }
+
+    @Override
+    public boolean acceptsRollback(String connector) {
+        return operator.test(connector);
     }
 
     @Override

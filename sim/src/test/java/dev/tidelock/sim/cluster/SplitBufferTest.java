@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.PartReport;
 import java.io.IOException;
@@ -10,11 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The writing half of a split buffer gets a new leader while the reading half is away. */
+/** The writing half of a split buffer gets a new leader while the reading half is away, or a shard is put back. */
 class SplitBufferTest {
     private final Lockstep cluster = new Lockstep("(in, out) { fifo<4>(in, out) }", "in=0 out=1");
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itFillsTheFreePlacesAndNoMore(boolean fromSnapshot) throws IOException {
@@ -31,8 +29,7 @@ class SplitBufferTest {
         }
 
         Service in = put("after", 4, 6);
-        assertThat(in.completions()).isLessThanOrEqualTo(2);
-        assertThatThrownBy(() -> assertThat(in.completions()).isEqualTo(2)).isInstanceOf(AssertionError.class);
+        assertThat(in.completions()).isEqualTo(2);
         cluster.host(1).paused = false;
         out.keepOpen(6);
         cluster.run(500);
@@ -42,30 +39,86 @@ class SplitBufferTest {
     }
 
     @Test
-    void oneFromABackupAcknowledgesNoPutThatItCannotDeliver() throws IOException {
+    void oneFromABackupStopsOnceItHearsTheOtherAndThenDeliversWhatItHasAcknowledged() throws IOException {
         var backup = cluster.snapshot(0);
         put("forgotten", 1, 2);
         cluster.host(1).paused = true;
         cluster.restore(0, backup);
-        assertThat(put("new", 3, 4).completions()).isZero();
+        assertThat(put("new", 3, 4).completions()).isEqualTo(2);
         cluster.restart(0);
+        var operator = new Operator(cluster, 0);
 
         cluster.host(1).paused = false;
         cluster.run(500);
 
+        assertThat(operator.called).isTrue();
         assertThat(cluster.host(0).engine.admin().report()).allMatch(PartReport::outOfStep);
         assertThat(put("late", 5, 5).completions()).isZero();
+        operator.accept();
+        assertTaken(1, 5);
     }
 
     @Test
-    void norDoesOneThatRanOnWhileTheReadingHalfWasPutBack() throws IOException {
+    void soDoesAReadingHalfFromABackup() throws IOException {
         var backup = cluster.snapshot(1);
         put("forgotten", 1, 1);
+        cluster.host(1).paused = true;
+        assertThat(put("new", 2, 3).completions()).isEqualTo(2);
         cluster.restore(1, backup);
+        cluster.host(1).paused = false;
+        var operator = new Operator(cluster, 1);
         cluster.run(500);
 
+        assertThat(operator.called).isTrue();
         assertThat(cluster.host(0).engine.admin().report()).allMatch(PartReport::outOfStep);
+        assertThat(put("late", 4, 4).completions()).isZero();
+        operator.accept();
+        cluster.restart(0);
+        cluster.restart(1);
+        put("later", 5, 9);
+        assertTaken(2, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void andEitherSideOfACutWireThoughItsNeighbourHasRestartedToo(int shard) throws IOException {
+        var wire = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=1");
+        var backup = wire.snapshot(shard);
+        wire.open("in").put(Service.item(1));
+        wire.open("out").take();
+        wire.run(500);
+        wire.restart(1 - shard);
+        wire.restore(shard, backup);
+        var operator = new Operator(wire, shard);
+        wire.run(500);
+
+        assertThat(operator.called).isTrue();
+        operator.accept();
+        wire.restart(shard);
+        var next = new Operator(wire, shard);
+        wire.run(500);
+        assertThat(next.called).isFalse();
+    }
+
+    @Test
+    void itAcknowledgesNoPutOnceItHasHeardThatTheReadingHalfIsLost() throws IOException {
+        put("before", 1, 1);
+        cluster.host(1).paused = true;
+
+        noteLost();
+
         assertThat(put("late", 2, 2).completions()).isZero();
+        cluster.restart(0);
+        assertThat(put("later", 3, 3).completions()).isZero();
+    }
+
+    @Test
+    void aFalseWordOfThatCostsARoundTrip() {
+        put("before", 1, 1);
+
+        noteLost();
+
+        assertThat(put("after", 2, 4).completions()).isEqualTo(3);
     }
 
     @Test
@@ -82,6 +135,40 @@ class SplitBufferTest {
         cluster.run(1000);
 
         assertThat(in.completions()).isEqualTo(4);
+    }
+
+    /** Hears from one leader that its shard must stop. */
+    private static final class Operator {
+        private final Lockstep cluster;
+        private boolean called;
+        private boolean accepts;
+
+        Operator(Lockstep cluster, int shard) {
+            this.cluster = cluster;
+            cluster.host(shard).machine.operator = _ -> {
+                called = true;
+                return accepts;
+            };
+        }
+
+        void accept() {
+            accepts = true;
+            cluster.run(1500);
+        }
+    }
+
+    private void noteLost() {
+        var admin = cluster.host(0).engine.admin();
+        admin.noteLost(1, admin.report().getFirst().connector());
+    }
+
+    private void assertTaken(long first, long last) {
+        Service out = cluster.open("out");
+        LongStream.rangeClosed(first, last + 1).forEach(_ -> out.take());
+        cluster.run(500);
+        assertThat(out.taken)
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(first, last).mapToObj(Service::item).toList());
     }
 
     private Service put(String client, long first, long last) {
