@@ -8,7 +8,18 @@ Five ways still hung: a latch, a future of the handler's own, a lock, a late wai
 
 **The cost.** A handler that skips a `seq` at or below its last must now be chained. Unchained, it dropped 135 of 400 items (`chained_handlers_keep_order --unchained`), and chained none.
 
-**Who completes them.** A task of a cached pool for each future moved a quarter as many items a second as 0.3.0. `HandlerPool` lets one thread work through a queue, with a spare that takes over when that is held up.
+**Who completes them.** One process kept 8,192 `putAsync` and as many `takeAsync` calls of 100 bytes outstanding, each with a short handler, through a queue on one server.
+Both shared four cores of a busy machine. Each run is the median of five rounds.
+
+| Design | Items a second, in thousands: median (range) | Runs | Most threads |
+|---|--:|--:|--:|
+| 0.3.0, in order | 261 (224 to 308) | 9 | 14 |
+| A task of a cached pool for each future | 75 (60 to 82) | 3 | 208 |
+| **`HandlerPool`**: threads work through one queue, and a spare is on its way while that has tasks | 258 (248 to 301) | 8 | 79 |
+| The same, but the spare joins only once the queue has stood for 0.1 ms | 239 (232 to 242) | 3 | 37 |
+
+A ninth run of `HandlerPool` gave 183 beside a build, and is left out. With 64 calls outstanding it moved 26,000 to 30,000 items a second, and 0.3.0 18,000 to 30,000.
+The last row came of a wrong guess, that the threads lost time to the session's lock.
 
 **Giving up.** The future is still a subclass, for one reason: the session must hear of a `cancel` or timeout before the future's handlers do, since one of them may take again.
 A `whenComplete` of the library's own would run after them.

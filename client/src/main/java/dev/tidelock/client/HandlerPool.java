@@ -4,7 +4,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs the tasks that complete futures, and so the application's handlers, which may block for good. No task waits for
@@ -13,9 +12,6 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A cached pool alone does that too, but wakes or starts a thread for each of a response's thousands of answers.
  */
 final class HandlerPool implements Executor {
-    /** How long a task may keep the next one waiting. Quicker ones lose more to each other's locks than threads gain. */
-    private static final long QUICK_NANOS = 100_000;
-
     private final Executor threads;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean spareIsComing = new AtomicBoolean();
@@ -28,13 +24,13 @@ final class HandlerPool implements Executor {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        callSpare(this::work);
+        callSpare();
     }
 
-    private void callSpare(Runnable spare) {
+    private void callSpare() {
         if (!spareIsComing.get() && !tasks.isEmpty() && !spareIsComing.getAndSet(true)) {
             try {
-                threads.execute(spare);
+                threads.execute(this::work);
             } catch (OutOfMemoryError noMoreThreads) {
                 // The queue is left to the threads that there are, and the next task tries again.
                 spareIsComing.set(false);
@@ -42,19 +38,10 @@ final class HandlerPool implements Executor {
         }
     }
 
-    private void workOnceHeldUp() {
-        Runnable before = null;
-        for (Runnable next = tasks.peek(); next != null && !next.equals(before); next = tasks.peek()) {
-            before = next;
-            LockSupport.parkNanos(QUICK_NANOS);
-        }
-        work();
-    }
-
     private void work() {
         spareIsComing.set(false);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            callSpare(this::workOnceHeldUp);
+            callSpare();
             task.run();
             // One handler's interrupt must not reach the next.
             Thread.interrupted();

@@ -14,7 +14,6 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
-import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Catalogs;
@@ -346,7 +345,10 @@ class RestoreTest {
             put(cluster, "queue", writing ? 1 : 10);
             String wanted = writing ? "1" : "10";
             // Before it come the items that had yet to cross.
-            assertThat(IntStream.iterate(writing ? 9 : 1, seq -> seq + 1).limit(9).anyMatch(seq -> take(cluster, "queue", seq).equals(wanted))).isTrue();
+            assertThat(IntStream.iterate(writing ? 9 : 1, seq -> seq + 1)
+                            .limit(9)
+                            .anyMatch(seq -> take(cluster, "queue", seq).equals(wanted)))
+                    .isTrue();
             cluster.awaitWhole();
         }
     }

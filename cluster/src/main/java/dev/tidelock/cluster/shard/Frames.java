@@ -48,7 +48,8 @@ final class Frames {
     }
 
     boolean isOutOfReach(String server) {
-        return !server.equals(transport.serverId()) && transport.suspectedFromNanos(server) <= transport.loop().nowNanos();
+        return !server.equals(transport.serverId())
+                && transport.suspectedFromNanos(server) <= transport.loop().nowNanos();
     }
 
     /** Writes the message's header, and returns the server to send it to, if one is known. */

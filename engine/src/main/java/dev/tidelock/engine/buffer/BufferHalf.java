@@ -123,7 +123,9 @@ abstract sealed class BufferHalf {
 
         @Override
         boolean hasWayOut() {
-            return heard && !paused && end.store.credit().limit() > end.store.items().end();
+            return heard
+                    && !paused
+                    && end.store.credit().limit() > end.store.items().end();
         }
 
         /** It has places for the items below this index. */
@@ -151,7 +153,8 @@ abstract sealed class BufferHalf {
         void receive(Messages.Credit credit) {
             Effect.Credit before = end.store.credit();
             long claimed = credit.getReceived() - before.offset();
-            long mostSent = unsentFrom == Effect.Credit.UNMARKED ? end.store.items().end() : unsentFrom;
+            long mostSent =
+                    unsentFrom == Effect.Credit.UNMARKED ? end.store.items().end() : unsentFrom;
             long received = Math.max(end.store.items().start(), Math.min(claimed, mostSent));
             outOfStep = (claimed > received && !mayRenumber) || (claimed < received && !credit.getRewinds());
             mayRenumber = false;
@@ -235,7 +238,9 @@ abstract sealed class BufferHalf {
         }
 
         private Messages.Items.Builder items(long first) {
-            return Messages.Items.newBuilder().setBuffer(end.buffer.name()).setFirst(first + end.store.credit().offset());
+            return Messages.Items.newBuilder()
+                    .setBuffer(end.buffer.name())
+                    .setFirst(first + end.store.credit().offset());
         }
     }
 
@@ -272,7 +277,8 @@ abstract sealed class BufferHalf {
 
         void receive(Messages.Items message) {
             long index = message.getFirst();
-            if (message.getItemsCount() == 0 && index > Math.max(0, end.store.items().end())) {
+            if (message.getItemsCount() == 0
+                    && index > Math.max(0, end.store.items().end())) {
                 end.region.part.revisions.noteRollback(rewind);
             }
             for (Messages.Item item : message.getItemsList()) {

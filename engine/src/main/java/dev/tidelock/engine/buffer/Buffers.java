@@ -36,7 +36,8 @@ public final class Buffers {
             return;
         }
         withUnusedCredit().stream()
-                .filter(half -> part.context.nowNanos >= dueNanos || part.context.host.missesCopyOf(part.whereabouts.shardOf(half.peer)))
+                .filter(half -> part.context.nowNanos >= dueNanos
+                        || part.context.host.missesCopyOf(part.whereabouts.shardOf(half.peer)))
                 .forEach(BufferHalf.Writing::trustSavedCredit);
         if (!withUnusedCredit().isEmpty()) {
             part.context.timers.after(LOOK_EVERY_NANOS, () -> reviewSavedCredit(part, dueNanos));

@@ -101,7 +101,8 @@ public final class RecordWriter {
                 value(append.value());
             }
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
-            case Effect.Credit credit -> numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
+            case Effect.Credit credit ->
+                numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
             case Effect.Revision revision -> numbers(Format.REVISION, revision.origin(), revision.number());
             case Effect.Prepare prepare -> prepare(prepare);
             case Effect.Resolve resolve -> {

@@ -63,7 +63,10 @@ final class Samples {
     private static List<Effect> pauseEffects() {
         return List.of(
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
-                new Effect.Time(9_000_000_000L), new Effect.Credit(PUSH, 9, 2, -1), new Effect.Revision(SHARD, 3), new Effect.Revision(5, 70),
+                new Effect.Time(9_000_000_000L),
+                new Effect.Credit(PUSH, 9, 2, -1),
+                new Effect.Revision(SHARD, 3),
+                new Effect.Revision(5, 70),
                 new Effect.SaveAt(List.of("in", "out")),
                 new Effect.Enter(Stage.STOCKED),
                 new Effect.Enter(Stage.PAUSED),

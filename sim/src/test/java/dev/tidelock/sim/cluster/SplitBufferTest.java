@@ -167,8 +167,9 @@ class SplitBufferTest {
         LongStream.rangeClosed(first, last + 1).forEach(_ -> out.take());
         cluster.run(500);
         assertThat(out.taken)
-                .containsExactlyElementsOf(
-                        LongStream.rangeClosed(first, last).mapToObj(Service::item).toList());
+                .containsExactlyElementsOf(LongStream.rangeClosed(first, last)
+                        .mapToObj(Service::item)
+                        .toList());
     }
 
     private Service put(String client, long first, long last) {
