@@ -3,8 +3,8 @@
 
 One name was erased earlier. A follower is paused with another's put in its socket, and that client repeats the put at
 the leader and erases its name. Then 1,400 other clients resume at the port. Half way, the name that was erased first
-says `done` 0, which changes nothing. The leader is killed. When the follower wakes, the put must not fire again.
-With `--control` that `done` is left out."""
+peeks, which changes nothing. The leader is killed. When the follower wakes, the put must not fire again.
+With `--control` that peek is left out."""
 
 import os
 import signal
@@ -42,7 +42,7 @@ def case() -> Verdict:
 
         for half in 0, 700:
             if half and not args.control:
-                c.call("done", {"port": port, "client": "early", "done": 0}, leader).check()
+                c.call("resume", {"port": port, "client": "early", "peek": True}, leader).check()
             for others in [background(partial(come, half + thread)) for thread in range(THREADS)]:
                 others.result()
         c.stop(leader, "kill")
