@@ -17,6 +17,9 @@ most known losses came from those guesses. A backup had to be of one instant, wi
 Nothing leaves a shard on the strength of a record that has not committed, so the held states equal a power cut, which everything already survives. The hold is one
 condition in `Leader.advance`. Leaders are found, and their connections opened, before any is held.
 
+With nine servers, their proxy, the load and the command all on four cores, `benchmarks/backup 500 3` had all ten groups held after 28 to 61 ms. The longest puts took 244 to 326 ms
+during backups, and 122 to 224 ms between them. At 2,000 puts a second those cores were overloaded: 518 to 733 ms, against 311 to 406.
+
 The state is captured at the leader, at the release, so that a failed attempt copies nothing. `Store.copy` visits each item on the shard's thread. Beside a queue of a
 million items, a bystander's longest put rose from 24 ms to 160 and 359 ms in two backups, with three servers on four cores. Each ordinary snapshot costs the same. Capturing at a follower would
 avoid it, but needs another message within the hold. It was not built, since backlogs on disk will bound what is copied.
@@ -43,7 +46,7 @@ A restore is not quite a power cut. These would have gone wrong:
 
 | Trap | Rule |
 |---|---|
-| Rounds are named by terms, and a new log counts from 1. Participants would refuse every new round. | An engine's term is its log's plus a stored `SkipTerms`. |
+| Rounds are named by terms, and a new log counts from 1. In the simulator, rounds then stayed in doubt, or ended in two ways. | An engine's term is its log's plus a stored `SkipTerms`. |
 | The old cluster gave out step ids after the backup. | A restore skips 1/256 of the unused numbers, which never runs out. |
 | Loaded shards run at once, and talk to each other. A second attempt would meet the first one's shards, which have moved on. | All are emptied before any is loaded. |
 | The target may be the old cluster itself, after undeploys. Its id would let old sessions in. | Sessions see the cluster's id together with the latest restore's. |
