@@ -9,7 +9,7 @@ With `--control` s3's backup is from before the first upgrade, and so older stil
 
 In two other ways the upgrade is the history to keep, and only s3 has it. With `--way before` s1 and s2 get their
 backups from before it. With `--way reversed` they get those of the old release's later work, which came first and was
-given up. That one is open: the three folders are those of the first way.
+given up. Where the folders leave doubt the cluster stops, and the operator recovers from the history to keep.
 """
 
 import time
@@ -17,7 +17,7 @@ from pathlib import Path
 
 import cluster as library
 from backups import BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from cluster import QUEUE, Verdict, options, require, run, say, until
 
 ALL = [0, 1, 2]
 
@@ -76,9 +76,11 @@ def case() -> Verdict:
             for server in 0, 1:
                 c.put_back("before" if args.control or args.way == "before" else "old", server)
         library.TIDELOCK = new
+        c.history_to_keep = "s1" if args.way == "back" else "s3"
         c.launch_all([0, 1])
         time.sleep(args.late)
         c.launch_all([2])
+        until(lambda: not c.recover_stopped() and c.healthy(), 25)
         healthy = c.becomes_healthy(3, 25)
         say("healthy after the second upgrade:", healthy, c.waits())
         items = c.drain("q/out", patience=5)[0]
