@@ -39,3 +39,4 @@ same plan again would have needed no effect, but room for a second copy of all i
 - An item that has the very bytes of a token, and has taken the place of one that left, passes for it.
 - If 0.3.0 has changed such a connector, or refused to, it recorded its own guess. That cannot be told from a true record.
 - Items in a half-installed change of 0.2.0 go where today's matching says. Only rings are checked against the installed parts.
+- The conversion writes each row anew. So a part of an undeployed connector, which 0.3.0 had set aside on a restored shard, is retired and keeps only its outcomes.

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every release must read what every earlier one stored. */
 class StoredFormatsTest {
+    /** A release with a later format adds its sample, which {@link Samples} writes, and raises this. */
     private static final int LAST_RELEASED = 4;
 
     static IntStream versions() {
