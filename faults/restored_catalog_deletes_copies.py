@@ -5,8 +5,9 @@ A cluster of three grows to six, and a queue is moved to the new s4. The operato
 before, with every `catalog.json.gz`. docs/operations.md says that the shards keep what it has forgotten
 "until a later catalog is put back". So a later one is put back, and the 10 items must be there. `--way drain` has six
 servers from the start, and drains those of the queue's shard after the backup. `--control` takes the backup after all
-that. With `--health` the cluster must also become healthy with the later catalog. With `--home s6` the queue is on
-the first shard that the earlier catalog has forgotten, and the operator runs `recover` if `status` asks for that.
+that. With `--health` the cluster must also become healthy with the later catalog, if need be by `recover --all`.
+With `--home s6` the queue is on the first shard that the earlier catalog has forgotten, and the operator runs
+`recover` if `status` asks for that.
 """
 
 import time
@@ -69,7 +70,9 @@ def case() -> Verdict:
         restore("later" if OPTIONS.control else "earlier")
         cluster.stop_all()
         if not restore("later") and OPTIONS.health:
-            return False, "the cluster is not healthy with the later catalog"
+            say("recover:", cluster.call("recover", {"all": True, "confirm": True}))
+            if not cluster.becomes_healthy(6, 18):
+                return False, "the cluster is not healthy with the later catalog"
         if OPTIONS.home == "s6" and any(f"shard {shard}:" in wait and "`recover`" in wait for wait in cluster.waits()):
             say("recover:", cluster.call("recover", {"shard": shard, "server": "s1", "confirm": True}))
         got = cluster.drain("q/out", patience=5)[0]

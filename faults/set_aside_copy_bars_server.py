@@ -38,6 +38,7 @@ def case() -> Verdict:
         cluster.lose(CATALOG)
         cluster.put_back("backup", 0, CATALOG)
         launch(*SEEDS)
+        require(until(lambda: cluster.recover_stopped(away=1), 40), cluster.waits())
         require(cluster.becomes_healthy(4, 40) and not held_by("s4"), cluster.waits())
         launch(3)
         back = until(lambda: set(own) <= set(held_by("s4")), OPTIONS.patience)

@@ -139,6 +139,7 @@ final class Rollbacks {
                     .map(Map.Entry::getValue)
                     .sorted(Comparator.comparingLong(Catalog::version))
                     .forEach(edit::takeRowsOf);
+            views.keySet().forEach(edit::noteHeard);
             edit.nameClusterAs(own);
             edit.noteRecovered(Shard.CATALOG);
             Catalog merged = log.merge(edit.entry().delta());
