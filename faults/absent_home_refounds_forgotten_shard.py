@@ -3,7 +3,7 @@
 
 A cluster of five grows to six, and a queue with 10 items runs on the new s6. The catalog from before is put back, with
 every `catalog.json.gz`, and all six servers start. Then s6 alone is down for longer than `--replace-after`, and
-returns. docs/operations.md says that the shards keep what was forgotten "until a later catalog is put back".
+returns. Its servers must keep what was forgotten until a later catalog is put back.
 So the later one is put back, and the operator runs `recover` if `status` asks for it. The 10 items must be there.
 With `--control` s6 stays up.
 """

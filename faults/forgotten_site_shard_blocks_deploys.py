@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A `durability: site` connector that an earlier catalog has forgotten is named by `status`, and can be deployed again.
+"""A shard that an earlier catalog has forgotten is named by `recover`, and its connector can be deployed again.
 
 Three servers at one site are backed up, and then get their first `durability: site` queue, and so a new shard. The
-catalog is put back with every `catalog.json.gz`. docs/operations.md says of forgotten connectors that "`status`
-names them until a later catalog is put back or they are deployed again, empty". With `--control` the shard was made
-before the backup, for another connector.
+catalog is put back with every `catalog.json.gz`. With `--control` the shard was made before the backup, for another
+connector, and `status` names the queue.
 """
 
 import time
@@ -31,14 +30,14 @@ def case() -> Verdict:
         cluster.back_up("earlier")
         cluster.deploy("yard", QUEUE, RULES)
         cluster.put("yard/in", "w", 1, 1).check()
-        say("yard is on shard", cluster.fragment("yard")["shard"])
+        forgotten = f"forgotten shard {cluster.fragment('yard')['shard']} "
         cluster.stop_all()
         for server in SEEDS:
             cluster.put_back("earlier", server, CATALOG)
             cluster.put_back("earlier", server, VIEW)
         launch()
         require(until(lambda: all(map(cluster.ready, SEEDS)), 60), "they did not start")
-        named = until(lambda: "yard" in str(cluster.waits()), 10)
+        named = until(lambda: forgotten in str(cluster.recoveries) or "yard" in str(cluster.waits()), 10)
         say("status names it:", named, "- healthy:", cluster.healthy())
         for _ in range(3):
             result = cluster.try_deploy("yard", QUEUE, rules=RULES)

@@ -133,6 +133,11 @@ final class Census {
         return catalog;
     }
 
+    /** The shards of which servers have files, and the catalog no row. */
+    List<Integer> unlistedShards() {
+        return reports.keySet().stream().filter(shard -> catalog.shards().get(shard) == null).sorted().toList();
+    }
+
     boolean answered(String server) {
         return surveys.containsKey(server);
     }

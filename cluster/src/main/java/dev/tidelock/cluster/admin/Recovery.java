@@ -155,7 +155,15 @@ final class Recovery {
             message +=
                     "\nThese connectors may have lost items, or may give some again: " + String.join(", ", connectors);
         }
+        for (int shard : shards.contains(Shard.CATALOG) ? unlistedShards() : List.<Integer>of()) {
+            message += "\nThe catalog has forgotten shard " + shard + " and its connectors. Its files are kept for a later catalog.";
+        }
         return new Membership.Recovered(from, shards, connectors, message);
+    }
+
+    private List<Integer> unlistedShards() {
+        Catalog catalog = view.get();
+        return Census.take(catalog, calls, catalog.memberIds(), false).unlistedShards();
     }
 
     private void awaitCopy(int shard, String server) {

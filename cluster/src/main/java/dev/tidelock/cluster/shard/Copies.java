@@ -142,6 +142,14 @@ public final class Copies {
                 .toList();
     }
 
+    /** For the files of shards that the catalog lacks. */
+    Stream<CopyReport> unlisted() {
+        Catalog catalog = context.view().get();
+        return stored.stream()
+                .filter(shard -> catalog.version() > 0 && catalog.shards().get(shard) == null && !running.containsKey(shard))
+                .map(shard -> CopyReport.idle(shard, "a later catalog"));
+    }
+
     /** The latest version of the catalog at which a copy here took an order. */
     public long latestOrder() {
         return all().stream().mapToLong(Copy::latestOrder).max().orElse(0);

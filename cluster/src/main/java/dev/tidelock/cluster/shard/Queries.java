@@ -125,7 +125,7 @@ public final class Queries {
                                 of.name(),
                                 done::complete)));
         calls.serve(SURVEY, withFills -> {
-            List<CopyReport> reports = copies.reports();
+            List<CopyReport> reports = Stream.concat(copies.reports().stream(), copies.unlisted()).toList();
             List<Integer> led = reports.stream()
                     .filter(report -> withFills && report.used() && copies.host(report.shard()) != null)
                     .map(CopyReport::shard)
