@@ -22,6 +22,7 @@ The rejected options below were reasoned about, and not built.
   never known had sent a heartbeat, and 0 of 10 items could be taken. It now also asks the servers that were looking for a leader. A view that comes later, with rows to give, stops the catalog again.
 - A leader answered heartbeats from its own view, although its log had given that view up. It confirmed the old rows, and closed its own copy. It now replaces its view first.
 - A connector that the catalog had forgotten, and that was then deployed again, looked like a missed order and stopped its shard.
+- `recover` took an undeploy from the view of a history that had been given up, and a queue of three items gave none. It now keeps the log's row of a connector that runs, unless a copy has had an order from the other history.
 - The stop refused every edit, so it also ended the thread that resumes changes.
 
 **What remains.** Two disks that are rolled back as blocks, beside a running copy that missed a move, serve until they reach a server that knows better. So does a `durability: site` shard.

@@ -118,7 +118,7 @@ final class RunningMember implements Member {
         directory = new CatalogDirectory(view, leaders, copies, follower);
         admin = new AdminDesk(self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls);
 
-        controller.serve(copies::latestOrder);
+        controller.serve(copies::lastOrders);
         warmUps.serve();
         admin.serve(copies);
         Orders orders = new Orders(copies, leaderCalls);

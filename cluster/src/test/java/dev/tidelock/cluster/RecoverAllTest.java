@@ -14,7 +14,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,30 @@ class RecoverAllTest {
 
             cluster.awaitWhole();
             put(cluster, "queue", 1);
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aViewOfAHistoryThatNoShardHasSeenUndeploysNothing() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            put(cluster, "queue", 1);
+            stop(cluster, SERVERS);
+            save(cluster, "monday", "", SERVERS);
+            cluster.start("a1", "b1", "c1", "d1");
+            cluster.awaitWhole();
+            cluster.member("d1").admin().undeploy(new Undeploy("queue", true));
+            stop(cluster, "a1", "b1", "c1", "d1");
+            Backups.rollBack(cluster, "monday", "", SERVERS);
+            Disk.LOCAL.delete(cluster.folder("d1").resolve("groups"));
+            cluster.start(SERVERS);
+            cluster.awaitWhole();
+            cluster.start("d1");
+            awaitStop(cluster, 0, "server d1 has seen changes");
+
+            recoverAll(cluster);
+
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.rpc.Codec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The rows that one record of the catalog's log writes. */
@@ -51,12 +52,15 @@ public final class Edit {
     /**
      * Takes the rows that a view has changed since it parted from the catalog, unless the catalog has changed them too. Of
      * several views, the one that is given last wins.
+     *
+     * @param refuted the connectors whose shards show that the view's changes never reached them
      */
-    public void takeRowsOf(Catalog view) {
+    public void takeRowsOf(Catalog view, Set<String> refuted) {
         long shared = base.history().lastSharedWith(view);
         take(view.servers(), base.servers(), shared, servers);
         take(view.shards(), base.shards(), shared, shards);
         take(view.deployments(), base.deployments(), shared, deployments);
+        deployments.keySet().removeAll(refuted);
         Map<String, Table.Row<String>> others = new HashMap<>();
         take(view.settings(), base.settings(), shared, others);
         settings.putAll(Maps.filterKeys(others, key -> !key.startsWith(History.MARK_AFTER)));

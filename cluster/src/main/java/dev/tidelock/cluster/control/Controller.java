@@ -23,6 +23,7 @@ import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copy;
+import dev.tidelock.cluster.shard.LastOrder;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Regrouping;
@@ -39,7 +40,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,11 +124,10 @@ public final class Controller implements Copy.CatalogDuty {
         absences = new Absences(calls, config.timing().replaceAfter());
     }
 
-    /** The supplier gives the latest version of the catalog at which a copy on this server took an order. */
-    public void serve(LongSupplier latestOrder) {
+    public void serve(Supplier<List<LastOrder>> lastOrders) {
         absences.serve();
         Geography.serve(calls);
-        Rollbacks.serve(calls, view, latestOrder);
+        Rollbacks.serve(calls, view, lastOrders);
         serve(Roster.BEAT, (term, beat) -> {
             long since = term.rollbacks().hear(beat, () -> term.roster().hear(beat, beat.version()));
             return term.roster().hear(beat, since);

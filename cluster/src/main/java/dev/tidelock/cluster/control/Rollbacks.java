@@ -12,6 +12,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
+import dev.tidelock.cluster.shard.LastOrder;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,8 +22,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,15 +36,10 @@ final class Rollbacks {
     private static final Logger LOG = LoggerFactory.getLogger(Rollbacks.class);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /**
-     * How far a server knows the catalog to have got.
-     *
-     * @param view the version of its view
-     * @param order the latest version at which one of its copies took an order
-     */
-    record Versions(long view, long order) {}
+    record LastOrders(List<LastOrder> all) {}
 
-    private static final Method<Boolean, Versions> VERSIONS = new Method<>("versions", Boolean.class, Versions.class);
+    private static final Method<Boolean, LastOrders> ORDERS = new Method<>("last-orders", Boolean.class, LastOrders.class);
+    private static final Method<Boolean, Long> VERSION = new Method<>("version", Boolean.class, Long.class);
     private static final Method<Boolean, ByteString> VIEW = new Method<>("view", Boolean.class, ByteString.class);
 
     private final String self;
@@ -64,8 +60,9 @@ final class Rollbacks {
         this.calls = calls;
     }
 
-    static void serve(Calls calls, CatalogView view, LongSupplier latestOrder) {
-        calls.serve(VERSIONS, _ -> new Versions(view.get().version(), latestOrder.getAsLong()));
+    static void serve(Calls calls, CatalogView view, Supplier<List<LastOrder>> lastOrders) {
+calls.serve(ORDERS, _ -> new LastOrders(lastOrders.get()));
+calls.serve(VERSION, _ -> view.get().version());
         calls.serve(VIEW, _ -> Codec.pack(view.get()));
     }
 
@@ -90,7 +87,7 @@ final class Rollbacks {
             recover();
             return;
         }
-        Map<String, Versions> versions = askAll();
+        Map<String, Long> versions = askAll(VERSION);
         writer.updateEvenIfStopped(edit -> edit.markBeyond(latest(versions)));
         lackedViews(versions).forEach(this::stopUnlessGivenUp);
     }
@@ -128,17 +125,19 @@ final class Rollbacks {
 
     /** On an operator's word: takes what the views that answer have beyond the log, and gives up all others. */
     void recover() {
-        Map<String, Versions> versions = askAll();
+        Map<String, Long> versions = askAll(VERSION);
         Map<String, Catalog> views = lackedViews(versions);
+        List<LastOrder> orders = askAll(ORDERS).values().stream().flatMap(each -> each.all().stream()).toList();
         Catalog own = view.get();
         writer.updateEvenIfStopped(edit -> {
             Catalog log = edit.base();
-            edit.markBeyond(latest(versions));
+            edit.markBeyond(orders.stream().map(LastOrder::version).reduce(latest(versions), Math::max));
+            Set<String> refuted = runAsLogged(orders, log.history());
             views.entrySet().stream()
                     .filter(each -> !log.history().hasGivenUp(each.getKey(), each.getValue()))
                     .map(Map.Entry::getValue)
                     .sorted(Comparator.comparingLong(Catalog::version))
-                    .forEach(edit::takeRowsOf);
+                    .forEach(each -> edit.takeRowsOf(each, refuted));
             views.keySet().forEach(edit::noteHeard);
             edit.nameClusterAs(own);
             edit.noteRecovered(Shard.CATALOG);
@@ -167,6 +166,13 @@ final class Rollbacks {
         }
     }
 
+    /** The connectors that run, and about which no copy has had an order from another history. */
+    private static Set<String> runAsLogged(List<LastOrder> orders, History history) {
+        Set<String> names = orders.stream().filter(LastOrder::runs).map(LastOrder::connector).collect(Collectors.toCollection(HashSet::new));
+        orders.stream().filter(order -> !history.contains(order.version())).forEach(order -> names.remove(order.connector()));
+        return names;
+    }
+
     /** The log's addresses may be those of the cluster that the folders were copied from. The adopted view has the true ones. */
     private static void recordAdoption(Edit edit, Catalog merged, Catalog adopted) {
         merged.servers().stream()
@@ -189,17 +195,17 @@ final class Rollbacks {
         });
     }
 
-    private Map<String, Versions> askAll() {
+    private <R> Map<String, R> askAll(Method<Boolean, R> method) {
         Set<String> servers = new HashSet<>(callers);
         servers.addAll(view.get().memberIds());
         servers.addAll(writer.committed().memberIds());
-        return calls.answers(servers, server -> calls.call(server, VERSIONS, true, PATIENCE));
+        return calls.answers(servers, server -> calls.call(server, method, true, PATIENCE));
     }
 
-    private Map<String, Catalog> lackedViews(Map<String, Versions> versions) {
+    private Map<String, Catalog> lackedViews(Map<String, Long> versions) {
         History history = writer.ahead().history();
         return calls.answers(
-                Maps.filterValues(versions, each -> !history.contains(each.view()))
+                Maps.filterValues(versions, each -> !history.contains(each))
                         .keySet(),
                 this::viewOf);
     }
@@ -208,9 +214,8 @@ final class Rollbacks {
         return Codec.unpack(calls.call(server, VIEW, true, PATIENCE), Catalog.class);
     }
 
-    private long latest(Map<String, Versions> versions) {
+    private long latest(Map<String, Long> versions) {
         return versions.values().stream()
-                .mapToLong(each -> Math.max(each.view(), each.order()))
                 .reduce(view.get().version(), Math::max);
     }
 }

@@ -150,9 +150,8 @@ public final class Copies {
                 .map(shard -> CopyReport.idle(shard, "a later catalog"));
     }
 
-    /** The latest version of the catalog at which a copy here took an order. */
-    public long latestOrder() {
-        return all().stream().mapToLong(Copy::latestOrder).max().orElse(0);
+    public List<LastOrder> lastOrders() {
+        return all().stream().flatMap(Copy::lastOrders).toList();
     }
 
     /** Tells the shard's neighbours if it has stopped, or lacks parts. */

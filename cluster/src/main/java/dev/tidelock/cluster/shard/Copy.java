@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -29,6 +30,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -230,10 +233,17 @@ public final class Copy implements LocalCopy {
         return history.contains(seen.version()) && history.recoveredAt(shard) <= seen.version() ? seen.reason() : null;
     }
 
-    long latestOrder() {
-        return machine instanceof ShardMachine data
-                ? data.holdings().fences().values().stream().reduce(0L, Math::max)
-                : 0;
+    Stream<LastOrder> lastOrders() {
+        if (!(machine instanceof ShardMachine data)) {
+            return Stream.empty();
+        }
+        ShardMachine.Holdings holdings = data.holdings();
+        Set<String> running = holdings.parts().stream()
+                .filter(part -> terms.latest() != null && part.state() == StoredPart.State.RUNNING)
+                .map(StoredPart::connector)
+                .collect(Collectors.toSet());
+        return holdings.fences().entrySet().stream()
+                .map(fence -> new LastOrder(fence.getKey(), fence.getValue(), running.contains(fence.getKey())));
     }
 
     /** The connectors whose parts should run here, and are missing. */

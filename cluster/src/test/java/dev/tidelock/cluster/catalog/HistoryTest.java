@@ -3,6 +3,7 @@ package dev.tidelock.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Two histories that go on from one backup of the catalog. */
@@ -58,7 +59,7 @@ class HistoryTest {
                 .as("recovered without that view")
                 .isFalse();
         assertThat(Catalogs.edited(restored, edit -> {
-                            edit.takeRowsOf(lost);
+                            edit.takeRowsOf(lost, Set.of());
                             edit.noteRecovered(Shard.CATALOG);
                         })
                         .history()
@@ -71,7 +72,7 @@ class HistoryTest {
         Shard own = FIRST.ledBy("s1");
 
         Catalog merged =
-                Catalogs.edited(Catalogs.edited(restored, edit -> edit.put(own)), edit -> edit.takeRowsOf(lost));
+                Catalogs.edited(Catalogs.edited(restored, edit -> edit.put(own)), edit -> edit.takeRowsOf(lost, Set.of()));
 
         assertThat(merged.dataShards()).containsExactly(own, ADDED);
         assertThat(merged.history().contains(lost.version())).isFalse();
