@@ -66,7 +66,8 @@ final class Readiness {
 
     /** The catalog's row has each server's reason. Servers that only have new addresses adopt themselves. */
     private boolean awaitsAdoption(Status.Reply status) {
-        return String.valueOf(status.catalog().waitingFor()).split("has a folder that was copied", -1).length > layout.servers();
+        return String.valueOf(status.catalog().waitingFor()).split("has a folder that was copied", -1).length
+                > layout.servers();
     }
 
     private String causes(Status.Reply status) {

@@ -135,7 +135,10 @@ final class Census {
 
     /** The shards of which servers have files, and the catalog no row. */
     List<Integer> unlistedShards() {
-        return reports.keySet().stream().filter(shard -> catalog.shards().get(shard) == null).sorted().toList();
+        return reports.keySet().stream()
+                .filter(shard -> catalog.shards().get(shard) == null)
+                .sorted()
+                .toList();
     }
 
     boolean answered(String server) {

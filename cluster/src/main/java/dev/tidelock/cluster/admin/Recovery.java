@@ -156,7 +156,8 @@ final class Recovery {
                     "\nThese connectors may have lost items, or may give some again: " + String.join(", ", connectors);
         }
         for (int shard : shards.contains(Shard.CATALOG) ? unlistedShards() : List.<Integer>of()) {
-            message += "\nThe catalog has forgotten shard " + shard + " and its connectors. Its files are kept for a later catalog.";
+            message += "\nThe catalog has forgotten shard " + shard
+                    + " and its connectors. Its files are kept for a later catalog.";
         }
         return new Membership.Recovered(from, shards, connectors, message);
     }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,8 @@ final class Rollbacks {
 
     record LastOrders(List<LastOrder> all) {}
 
-    private static final Method<Boolean, LastOrders> ORDERS = new Method<>("last-orders", Boolean.class, LastOrders.class);
+    private static final Method<Boolean, LastOrders> ORDERS =
+            new Method<>("last-orders", Boolean.class, LastOrders.class);
     private static final Method<Boolean, Long> VERSION = new Method<>("version", Boolean.class, Long.class);
     private static final Method<Boolean, ByteString> VIEW = new Method<>("view", Boolean.class, ByteString.class);
 
@@ -61,8 +63,8 @@ final class Rollbacks {
     }
 
     static void serve(Calls calls, CatalogView view, Supplier<List<LastOrder>> lastOrders) {
-calls.serve(ORDERS, _ -> new LastOrders(lastOrders.get()));
-calls.serve(VERSION, _ -> view.get().version());
+        calls.serve(ORDERS, _ -> new LastOrders(lastOrders.get()));
+        calls.serve(VERSION, _ -> view.get().version());
         calls.serve(VIEW, _ -> Codec.pack(view.get()));
     }
 
@@ -127,7 +129,9 @@ calls.serve(VERSION, _ -> view.get().version());
     void recover() {
         Map<String, Long> versions = askAll(VERSION);
         Map<String, Catalog> views = lackedViews(versions);
-        List<LastOrder> orders = askAll(ORDERS).values().stream().flatMap(each -> each.all().stream()).toList();
+        List<LastOrder> orders = askAll(ORDERS).values().stream()
+                .flatMap(each -> each.all().stream())
+                .toList();
         Catalog own = view.get();
         writer.updateEvenIfStopped(edit -> {
             Catalog log = edit.base();
@@ -143,8 +147,12 @@ calls.serve(VERSION, _ -> view.get().version());
             edit.noteRecovered(Shard.CATALOG);
             Catalog merged = log.merge(edit.entry().delta());
             Shard row = merged.shards().get(Shard.CATALOG);
-            if (row != null && !row.holders().containsAll(members.get())) {
-                edit.put(row.restingOn(members.get()));
+            // Just after an election, the group's status may have yet to name its members.
+            List<String> copies = Stream.concat(members.get().stream(), Stream.of(self))
+                    .distinct()
+                    .toList();
+            if (row != null && !row.holders().containsAll(copies)) {
+                edit.put(row.restingOn(copies));
             }
             if (log.version() > 0 && !log.clusterId().equals(own.clusterId())) {
                 recordAdoption(edit, merged, own);
@@ -168,8 +176,13 @@ calls.serve(VERSION, _ -> view.get().version());
 
     /** The connectors that run, and about which no copy has had an order from another history. */
     private static Set<String> runAsLogged(List<LastOrder> orders, History history) {
-        Set<String> names = orders.stream().filter(LastOrder::runs).map(LastOrder::connector).collect(Collectors.toCollection(HashSet::new));
-        orders.stream().filter(order -> !history.contains(order.version())).forEach(order -> names.remove(order.connector()));
+        Set<String> names = orders.stream()
+                .filter(LastOrder::runs)
+                .map(LastOrder::connector)
+                .collect(Collectors.toCollection(HashSet::new));
+        orders.stream()
+                .filter(order -> !history.contains(order.version()))
+                .forEach(order -> names.remove(order.connector()));
         return names;
     }
 
@@ -205,9 +218,7 @@ calls.serve(VERSION, _ -> view.get().version());
     private Map<String, Catalog> lackedViews(Map<String, Long> versions) {
         History history = writer.ahead().history();
         return calls.answers(
-                Maps.filterValues(versions, each -> !history.contains(each))
-                        .keySet(),
-                this::viewOf);
+                Maps.filterValues(versions, each -> !history.contains(each)).keySet(), this::viewOf);
     }
 
     private Catalog viewOf(String server) {
@@ -215,7 +226,6 @@ calls.serve(VERSION, _ -> view.get().version());
     }
 
     private long latest(Map<String, Long> versions) {
-        return versions.values().stream()
-                .reduce(view.get().version(), Math::max);
+        return versions.values().stream().reduce(view.get().version(), Math::max);
     }
 }

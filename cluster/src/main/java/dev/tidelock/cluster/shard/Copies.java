@@ -146,7 +146,8 @@ public final class Copies {
     Stream<CopyReport> unlisted() {
         Catalog catalog = context.view().get();
         return stored.stream()
-                .filter(shard -> catalog.version() > 0 && catalog.shards().get(shard) == null && !running.containsKey(shard))
+                .filter(shard ->
+                        catalog.version() > 0 && catalog.shards().get(shard) == null && !running.containsKey(shard))
                 .map(shard -> CopyReport.idle(shard, "a later catalog"));
     }
 

@@ -125,7 +125,8 @@ public final class Queries {
                                 of.name(),
                                 done::complete)));
         calls.serve(SURVEY, withFills -> {
-            List<CopyReport> reports = Stream.concat(copies.reports().stream(), copies.unlisted()).toList();
+            List<CopyReport> reports =
+                    Stream.concat(copies.reports().stream(), copies.unlisted()).toList();
             List<Integer> led = reports.stream()
                     .filter(report -> withFills && report.used() && copies.host(report.shard()) != null)
                     .map(CopyReport::shard)

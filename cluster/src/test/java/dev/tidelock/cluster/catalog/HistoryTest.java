@@ -71,8 +71,8 @@ class HistoryTest {
     void aViewGivesOnlyTheRowsThatTheCatalogHasLeftAlone() {
         Shard own = FIRST.ledBy("s1");
 
-        Catalog merged =
-                Catalogs.edited(Catalogs.edited(restored, edit -> edit.put(own)), edit -> edit.takeRowsOf(lost, Set.of()));
+        Catalog merged = Catalogs.edited(
+                Catalogs.edited(restored, edit -> edit.put(own)), edit -> edit.takeRowsOf(lost, Set.of()));
 
         assertThat(merged.dataShards()).containsExactly(own, ADDED);
         assertThat(merged.history().contains(lost.version())).isFalse();
