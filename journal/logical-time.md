@@ -28,4 +28,4 @@ That is a known issue, in `OrderTest`. The test now keeps the reader at the root
 **Left.** Requests saved at parts that restarted out of touch have no knowable order. If a whole connector has lost its leaders, a saved request whose client is away, or had sent it behind another, can look
 younger than an unsaved rival.
 
-**Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngine`.
+**Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngineOrReplication`.

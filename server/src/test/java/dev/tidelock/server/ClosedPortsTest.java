@@ -107,7 +107,7 @@ class ClosedPortsTest {
         }
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    /** Expected to fail, as docs/limits.md says: when it is no longer skipped, assert it. */
     @Test
     void soDoesAWriterThatSaysNothingGetItsOutcome() throws InterruptedException {
         turnBothPortsAfterAnItem("mute");
