@@ -48,10 +48,6 @@ final class Recovery {
     Membership.Recovered recover(Membership.Recover request, AdminCall call) {
         Integer id = request.shard();
         String from = request.server();
-        if (request.all() != (id == null) || request.all() != (from == null)) {
-            throw new ClusterException(
-                    ClusterException.Kind.BAD_REQUEST, "give either the fields 'shard' and 'server', or 'all'");
-        }
         Census census = census();
         List<RecoveryPlan> plans = id == null || from == null
                 ? needed(census, census.catalog().shards().stream())

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ public final class Membership {
             @Nullable String risk) {
         /** How a statement of the risk ends. */
         public static final String CONFIRM = " Confirm to go on";
+
+        public Recover {
+            checkArgument(
+                    all == (shard == null) && all == (server == null),
+                    "give either the fields 'shard' and 'server', or 'all'");
+        }
 
         public Recover(int shard, String server, boolean confirm) {
             this(shard, server, false, confirm, null);
