@@ -10,7 +10,7 @@ With `--control` s6 stays up.
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
@@ -28,9 +28,7 @@ def case() -> Verdict:
 
         def restore(name: str) -> None:
             cluster.stop_all()
-            for server in ALL:
-                cluster.put_back(name, server, CATALOG)
-                cluster.put_back(name, server, VIEW)
+            cluster.put_back_catalog(name, ALL)
             launch(*ALL)
 
         def copies() -> list[str]:

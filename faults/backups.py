@@ -1,6 +1,7 @@
 """Backups of servers that were started by hand, taken as a snapshot of the file system would take them.
 
 Once more than one server's files were put back, an operator runs the `adopt` or `recover` that `status` asks for.
+Folders that were all put back from one backup must need no more than `adopt`.
 """
 
 import gzip
@@ -32,7 +33,7 @@ def copy(source: Path, target: Path) -> None:
 class BackedUp(ByHand):
     def __init__(self, heap: str) -> None:
         super().__init__(heap=heap)
-        self._restored: set[tuple[int, str]] = set()  # Servers and parts, since the last launch.
+        self._restored: dict[tuple[int, str], str] = {}  # The backup of each server and part, since the last launch.
         self._off_duty = threading.Event()
 
     def __exit__(self, *_: object) -> None:
@@ -41,18 +42,22 @@ class BackedUp(ByHand):
 
     def launch(self, index: int, seeds: list[int], *more: object, place: int | None = None, site: str = "") -> None:
         super().launch(index, seeds, *more, place=place, site=site)
-        restored, self._restored = self._restored, set()
+        restored, self._restored = self._restored, {}
         if len({server for server, _ in restored}) > 1:
             whole = all((at, "") in restored for at, server in enumerate(self.servers) if server.data.exists())
             self._off_duty = off_duty = threading.Event()
-            threading.Thread(target=self._operate, args=(whole, off_duty), daemon=True).start()
+            one_backup = len(set(restored.values())) == 1
+            threading.Thread(target=self._operate, args=(whole, one_backup, off_duty), daemon=True).start()
 
-    def _operate(self, adopts: bool, off_duty: threading.Event) -> None:
+    def _operate(self, adopts: bool, one_backup: bool, off_duty: threading.Event) -> None:
         while not off_duty.wait(0.3):
             if not all(self.alive(at) for at, server in enumerate(self.servers) if server.data.exists()):
                 continue
             if adopts and "`adopt`" in "".join(self.waits()):
-                say("adopt:", self.cli("adopt", "--yes").last_line)
+                adoption = self.cli("adopt", "--yes")
+                say("adopt:", adoption.last_line)
+                if one_backup and adoption.code == 0:
+                    return
             self.recover_stopped()
 
     def launch_all(self, servers: Iterable[int], *more: object) -> None:
@@ -106,8 +111,14 @@ class BackedUp(ByHand):
 
     def put_back(self, name: str, server: int, part: str = "") -> None:
         self._off_duty.set()
-        self._restored.add((server, part))
+        self._restored[server, part] = name
         copy(self.root / name / self.servers[server].id / part, self.servers[server].data / part)
+
+    def put_back_catalog(self, name: str, servers: Iterable[int]) -> None:
+        """Their copies of it, and their views."""
+        for server in servers:
+            self.put_back(name, server, CATALOG)
+            self.put_back(name, server, VIEW)
 
     def reseal(self, server: int) -> None:
         """Makes the folder look like the very one that the server wrote."""
@@ -136,7 +147,7 @@ class BackedUp(ByHand):
 
     def lose(self, part: str) -> None:
         for at, server in enumerate(self.servers):
-            self._restored.add((at, part))
+            self._restored[at, part] = ""
             shutil.rmtree(server.data / part, ignore_errors=True)
 
     def logged(self, server: int, text: str) -> int:

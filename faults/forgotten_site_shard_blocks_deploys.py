@@ -8,7 +8,7 @@ connector, and `status` names the queue.
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
@@ -32,9 +32,7 @@ def case() -> Verdict:
         cluster.put("yard/in", "w", 1, 1).check()
         forgotten = f"forgotten shard {cluster.fragment('yard')['shard']} "
         cluster.stop_all()
-        for server in SEEDS:
-            cluster.put_back("earlier", server, CATALOG)
-            cluster.put_back("earlier", server, VIEW)
+        cluster.put_back_catalog("earlier", SEEDS)
         launch()
         require(until(lambda: all(map(cluster.ready, SEEDS)), 60), "they did not start")
         named = until(lambda: forgotten in str(cluster.recoveries) or "yard" in str(cluster.waits()), 10)

@@ -10,7 +10,7 @@ then give the items. `--control` asks s1 in its place. With `--home` the queue r
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import CATALOG, SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(restart=False, home=False, afterwards=False, control=False)
@@ -32,9 +32,7 @@ def case() -> Verdict:
             cluster.put("q/in", "writer", item, item, via=3).check()
         cluster.stop_all()
         cluster.back_up("tuesday")
-        for server in ALL:
-            cluster.put_back("monday", server, CATALOG)
-            cluster.put_back("monday", server, VIEW)
+        cluster.put_back_catalog("monday", ALL)
         cluster.launch_all(ALL)
         require(until(lambda: all(map(cluster.ready, ALL)), 40), cluster.waits())
         time.sleep(3)

@@ -12,7 +12,7 @@ survive with their disks, both are kept and nothing is lost". `--control` erases
 import shutil
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
@@ -42,9 +42,7 @@ def case() -> Verdict:
         for item in ITEMS:
             cluster.put("q/in", "w", item, item, via=1).check()
         cluster.stop_all()
-        for server in ALL:
-            cluster.put_back("backup", server, CATALOG)
-            cluster.put_back("backup", server, VIEW)
+        cluster.put_back_catalog("backup", ALL)
         if OPTIONS.control:
             shutil.rmtree(cluster.servers[dead].data / f"groups/shard-{shard}")
         launch("60s")

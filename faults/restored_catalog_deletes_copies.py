@@ -12,7 +12,7 @@ With `--home s6` the queue is on the first shard that the earlier catalog has fo
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(way=("grow", "drain"), home=("s4", "s6"), health=False, control=False)
@@ -31,9 +31,7 @@ def case() -> Verdict:
             return [server.id for server in cluster.servers if (server.data / f"groups/shard-{shard}").exists()]
 
         def restore(name: str) -> bool:
-            for server in ALL:
-                cluster.put_back(name, server, CATALOG)
-                cluster.put_back(name, server, VIEW)
+            cluster.put_back_catalog(name, ALL)
             launch(ALL)
             healthy = cluster.becomes_healthy(6, 18)
             say(f"with the {name} catalog, healthy:", healthy, cluster.waits())

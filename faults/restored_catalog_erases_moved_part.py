@@ -9,7 +9,7 @@ takes the backup just after the move instead.
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, background, options, require, run, say
 
 OPTIONS = options(control=False)
@@ -20,9 +20,7 @@ def case() -> Verdict:
     with BackedUp(heap="384m") as cluster:
 
         def restore(name: str) -> None:
-            for server in SEEDS:
-                cluster.put_back(name, server, CATALOG)
-                cluster.put_back(name, server, VIEW)
+            cluster.put_back_catalog(name, SEEDS)
             cluster.launch_all(SEEDS)
             say(f"with the {name} catalog, healthy:", cluster.becomes_healthy(3, 15), cluster.waits())
 

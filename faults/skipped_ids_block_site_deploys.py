@@ -8,7 +8,7 @@ put. With `--control` the later catalog is put back both times.
 
 import time
 
-from backups import CATALOG, SEEDS, VIEW, BackedUp
+from backups import SEEDS, BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
@@ -28,9 +28,7 @@ def case() -> Verdict:
 
         def restore(name: str) -> None:
             cluster.stop_all()
-            for server in ALL:
-                cluster.put_back(name, server, CATALOG)
-                cluster.put_back(name, server, VIEW)
+            cluster.put_back_catalog(name, ALL)
             launch(*ALL)
             require(until(lambda: len(shards()) >= 6, 60), "the servers got no shards")
             say(f"with the {name} catalog, healthy:", cluster.becomes_healthy(6, 8), shards())

@@ -345,10 +345,13 @@ class RestoreTest {
             put(cluster, "queue", writing ? 1 : 10);
             String wanted = writing ? "1" : "10";
             // Before it come the items that had yet to cross.
-            assertThat(IntStream.iterate(writing ? 9 : 1, seq -> seq + 1)
-                            .limit(9)
-                            .anyMatch(seq -> take(cluster, "queue", seq).equals(wanted)))
-                    .isTrue();
+            List<String> earlier = IntStream.iterate(writing ? 9 : 1, seq -> seq + 1)
+                    .limit(9)
+                    .mapToObj(seq -> take(cluster, "queue", seq))
+                    .takeWhile(item -> !item.equals(wanted))
+                    .toList();
+            String untaken = writing ? "9" : "23456789";
+            assertThat(untaken).endsWith(String.join("", earlier));
             cluster.awaitWhole();
         }
     }
