@@ -125,7 +125,8 @@ class ArchitectureTest {
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
                 .extracting(JavaMethod::getName)
-                .containsExactlyInAnyOrder("nanos", "turnNanos", "runAside", "suspects");
+                .containsExactlyInAnyOrder(
+                        "nanos", "turnNanos", "runAside", "suspects", "acceptsRollback", "missesCopyOf");
     }
 
     private static boolean isOneOf(Pattern members, JavaAccess<?> access) {
