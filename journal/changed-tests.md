@@ -196,3 +196,19 @@ A fourth independent model reviewer read these, and ran those that are marked so
 | The other changed unit tests | Only new cases. |
 
 The audit, the clients' own tests and the planted bugs are unchanged. All 66 patches apply; they were not run.
+
+## From 3a936839 to 0e0e013b
+
+A model tester that had written none of them read the changed tests and scripts. Of deleted test classes it compared only the cases' names.
+
+| Less strict | Now |
+|---|---|
+| The scripts' operator could run `recover` after `adopt`. | Folders of one backup get only `adopt`. Four such cases were run, and pass. |
+| `old_status_fails` let any release's command be turned away. | That of 0.3.0 must pass, and does. |
+| `RestoreTest` accepted any items before a recovered buffer's new one. | They must be the last untaken ones, in order. |
+| `closed_put_fires_after_outage --stalled forwarder` was no longer run. | It is an open case again. |
+| `held_put_outlives_tombstone` and `old_erasure_dates_tombstones` no longer lose a tombstone, since a port keeps 64 times as many. `GenerationsTest` lost the same cases. | **Not restored.** With 70,000 names one put gave two items. That is an open case and a known issue. |
+| `forgotten_site_shard_blocks_deploys` accepts the shard's name in place of the connector's. | Not restored: only a running copy knows its connectors. |
+| `touched_folders_wait_for_catalog` starts most of the catalog's servers. | Not restored: a shard whose copies all restart now waits for them. |
+
+The others follow generations, versions and stops, or went with the mechanisms that they drove.
