@@ -37,3 +37,7 @@ A change takes one more commit, which saves its answer, and one call less betwee
 round trip. The catalog keeps one short row for each name that was ever changed. Puts and takes are not touched.
 
 `faults/undeploy_leak.py` allows 2,000 bytes for each undeployed name. It gave 1,827 on 0.3.0, and 1,812 and 1,891 with the new row. Rows now share their empty parts, to win that back.
+
+A later run gave 3,571. The new row was suspected, but histograms of all three servers showed 2,831 on the catalog's leader and about 1,500 on the others, and 2,883 and 1,770 on 0.3.0.
+The leader kept each row twice, in `CatalogWriter` and in `CatalogMachine`, and `Footprint` cached a map for each. Without those it is 1,566 and about 1,270.
+The script measures one fixed server, and does not say whether that led, so this is only the likely cause of the 3,571.

@@ -141,6 +141,8 @@ public final class Footprint {
             namesBytes += NAME_BYTES
                     + (long) CLOSED_PORT_BYTES
                             * deployment.layout().closedPorts().size();
+            // Its parts take nothing, and an entry in PARTS would stay for good.
+            return;
         }
         Map<Integer, Long> parts = PARTS.getUnchecked(deployment.layout());
         parts.forEach(this::add);

@@ -72,6 +72,15 @@ final class CatalogWriter {
             saved = edit.isEmpty() ? lastAppend : append(edit.entry());
         }
         Waiting.result(saved);
+        shareCommittedRows();
+    }
+
+    /** The machine decodes its own rows from the log, so the leader would otherwise keep each row twice. */
+    private synchronized void shareCommittedRows() {
+        Catalog committed = machine.catalog();
+        if (committed.version() == ahead.version()) {
+            ahead = committed;
+        }
     }
 
     /** With the edits that have yet to commit, which another server may hear of first. */

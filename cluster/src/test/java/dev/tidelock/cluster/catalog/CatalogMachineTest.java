@@ -13,14 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class CatalogMachineTest {
-    private final CatalogMachine machine =
-            new CatalogMachine(new CatalogView(Catalog.EMPTY), new CatalogMachine.Leading() {
-                @Override
-                public void began(CatalogMachine leader, long term) {}
-
-                @Override
-                public void ended() {}
-            });
+    private final CatalogMachine machine = Catalogs.machine();
 
     @Test
     void aDefinitionIsKeptWhileItsConnectorNamesIt() throws IOException {

@@ -44,4 +44,15 @@ public final class Catalogs {
         change.accept(edit);
         return catalog.merge(edit.entry().delta());
     }
+
+    /** An empty copy of the catalog. */
+    public static CatalogMachine machine() {
+        return new CatalogMachine(new CatalogView(Catalog.EMPTY), new CatalogMachine.Leading() {
+            @Override
+            public void began(CatalogMachine leader, long term) {}
+
+            @Override
+            public void ended() {}
+        });
+    }
 }
