@@ -87,8 +87,14 @@ class MovesTest {
         for (int turn = MOVERS.indexOf(connector); !over.get(); turn++) {
             String server = SERVERS.get(turn % SERVERS.size());
             try {
-                var reply = cluster.post(
-                        server, "move", "{\"connector\": \"%s\", \"to\": \"%s\"}".formatted(connector, server));
+                String move = "{\"connector\": \"%s\", \"to\": \"%s\"".formatted(connector, server);
+                var reply = cluster.post(server, "move", move + "}");
+                if (reply.body().has("ifVersion")) {
+                    reply = cluster.post(
+                            server,
+                            "move",
+                            move + ", \"ifVersion\": " + reply.body().get("ifVersion") + "}");
+                }
                 moves.addAndGet(reply.body().path("moved").asBoolean() ? 1 : 0);
             } catch (IOException serverIsDown) {
                 // The next turn asks another.
