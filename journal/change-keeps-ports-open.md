@@ -15,6 +15,8 @@ requests follow once those ports have closed. Meanwhile the new leader parks its
 | Let a paused part refuse | A take would be refused beside a full buffer, and the outcomes that were sent would be out of date. |
 | Pass on all requests at plain ports | A reader that died as it was redirected would swallow a window of items. With only its first take, it is one item, which is kept under its name. |
 
+Even that one item [broke a promise](dead-client-outlives-change.md), so a stream's first request is no longer passed on at a plain port.
+
 **Old data.** The stored stage `FROZEN` still means closed ports, and the open one is the new `PAUSED`. So a change that an earlier release left half done takes no request at a part whose successor
 is whole already. `Effect.Returns` is read and ignored.
 

@@ -31,7 +31,7 @@ public interface Admin {
 
     /**
      * Has a paused part save all requests at these ports, for a successor in which their absence would be a reason. At its other
-     * ports it saves each client's first, which keeps the order of service.
+     * ports it saves each client's first if that {@linkplain Session#identify has a ticket}, which keeps its place.
      *
      * @return false if the turn had no room for all that wait, and it must be called again
      */

@@ -114,17 +114,23 @@ final class DurableWaiting {
         return true;
     }
 
-    /** At a port that saves none, lets the first request hold the client's place in a successor, for the time that it has left. */
+    /**
+     * At a port that saves none, lets the first request hold the client's place in a successor, for the time that it has left.
+     * It needs a ticket, by which its forwarder can withdraw it there. A stream ends at the redirect, so no server would see its client go.
+     */
     boolean saveFirst() {
         long seq = lane.position();
         Request first = lane.waiting.get(seq);
         if (first == null || !lane.isFree() || first.expired || ledger.savedTerms(seq) != null) {
             return true;
         }
+        PortSession last = first.sessions().getLast();
+        if (!last.hasTicket()) {
+            return true;
+        }
         if (context.journal.isFull()) {
             return false;
         }
-        PortSession last = first.sessions().getLast();
         long timeoutNanos = first.sessions().size() == 1
                 ? first.nanosLeft(context.nowNanos)
                 : lane.timeouts.timeoutNanos(last, first);

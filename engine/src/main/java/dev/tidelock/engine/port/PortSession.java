@@ -109,7 +109,7 @@ public final class PortSession implements Session {
     @Override
     public void withdraw(long seq) {
         ClientLane open = lane;
-        if (open != null && ticket != 0 && open.waiting.get(seq) != null) {
+        if (open != null && hasTicket() && open.waiting.get(seq) != null) {
             Request request = open.waiting.own(seq);
             request.sessions().stream()
                     .filter(session -> session.ticket == ticket)
@@ -201,6 +201,10 @@ public final class PortSession implements Session {
 
     boolean isDetached() {
         return detached;
+    }
+
+    boolean hasTicket() {
+        return ticket != 0;
     }
 
     long ticket() {

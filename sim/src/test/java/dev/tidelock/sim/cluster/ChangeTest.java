@@ -61,8 +61,8 @@ class ChangeTest {
         Change change = cluster.change(PRIORITY, "hi=1 lo=0 out=0").through(step);
         cluster.open("hi").put(item(1));
         cluster.run(5);
-        cluster.open("lo").put(item(2));
-        cluster.open("out").take();
+        forwarderTo("lo").put(item(2));
+        forwarderTo("out").take();
         change.finish();
 
         assertThat(keptAtOut(1)).containsExactly(item(1));
@@ -72,16 +72,12 @@ class ChangeTest {
     @EnumSource
     void aWithdrawalBeatsTheSavedCopy(Step step) {
         cluster = new Lockstep(PRIORITY, "hi=0 lo=0 out=0");
-        Service high = cluster.open("hi");
-        high.session.identify(7);
-        high.put(item(1));
+        forwarderTo("hi").put(item(1));
         Change change = cluster.change(PRIORITY, "hi=1 lo=0 out=0").through(step);
-        Service forwarder = cluster.open("hi");
-        forwarder.session.identify(7);
-        forwarder.session.withdraw(1);
+        forwarderTo("hi").session.withdraw(1);
         cluster.run(5);
-        cluster.open("lo").put(item(2));
-        cluster.open("out").take();
+        forwarderTo("lo").put(item(2));
+        forwarderTo("out").take();
         change.finish();
 
         assertThat(keptAtOut(1)).containsExactly(item(2));
@@ -181,7 +177,7 @@ class ChangeTest {
     void aPortThatSavesOnlyForItsSuccessorDoesSoInInstalments() {
         cluster = new Lockstep("(hi, lo, out) { sync(hi, out) sync(lo, out) }", "hi=0 lo=0 out=0");
         Service high = cluster.open("hi");
-        cluster.open("lo").put(item(0));
+        forwarderTo("lo").put(item(0));
         IntStream.rangeClosed(1, 9).forEach(number -> high.put(large(number)));
         Change change = cluster.change(PRIORITY, "hi=0 lo=0 out=0").through(Step.FREEZE);
         assertThat(cluster.largestRecordBytes()).isLessThan(6 << 20);
@@ -193,10 +189,55 @@ class ChangeTest {
         assertThat(keptAtOut(10)).containsExactly(item(0));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aClosedStreamsTakeAtAPlainPortGetsNoItem(Step step) {
+        cluster = new Lockstep(QUEUE, HERE);
+        Service dying = cluster.open("out", "dying");
+        dying.take();
+        Change change = cluster.change(QUEUE, ELSEWHERE).through(step);
+        dying.session.close();
+        change.finish();
+
+        cluster.open("in").put(item(1));
+        cluster.open("out").take();
+
+        assertThat(keptAtOut(1)).containsExactly(item(1));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesItsPutFire(Step step) {
+        cluster = new Lockstep(SYNC, HERE);
+        Service dying = cluster.open("in");
+        dying.put(item(1));
+        Change change = cluster.change(SYNC, ELSEWHERE).through(step);
+        dying.session.close();
+        change.finish();
+
+        cluster.open("out").take();
+
+        assertThat(keptAtOut(1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForwarderWithdrawsAtAPlainPortToo(Step step) {
+        cluster = new Lockstep(SYNC, HERE);
+        forwarderTo("in").put(item(1));
+        Change change = cluster.change(SYNC, ELSEWHERE).through(step);
+        forwarderTo("in").session.withdraw(1);
+        change.finish();
+
+        cluster.open("out").take();
+
+        assertThat(keptAtOut(1)).isEmpty();
+    }
+
     @Test
     void aRequestThatHeldItsPlaceAtAPlainPortIsUnsavedOnceItsClientIsBack() {
         cluster = new Lockstep(SYNC, HERE);
-        cluster.open("out").take();
+        forwarderTo("out").take();
         cluster.change(SYNC, HERE).finish();
         cluster.open("out").session.take(1, NO_TIMEOUT);
         cluster.run(5);
@@ -210,7 +251,7 @@ class ChangeTest {
     @Test
     void andWaitsNoLongerThanItsTimeout() {
         cluster = new Lockstep(SYNC, HERE);
-        cluster.open("out").session.take(1, 5000 * Clock.MILLISECOND);
+        forwarderTo("out").session.take(1, 5000 * Clock.MILLISECOND);
         cluster.run(4000);
         cluster.change(SYNC, HERE).finish();
         cluster.run(1100);
@@ -223,6 +264,12 @@ class ChangeTest {
 
     private static Value large(int digit) {
         return Value.json('"' + Integer.toString(digit).repeat(1 << 20) + '"');
+    }
+
+    private Service forwarderTo(String port) {
+        Service forwarder = cluster.open(port);
+        forwarder.session.identify(7);
+        return forwarder;
     }
 
     private List<Value> keptAtOut(long seq) {
