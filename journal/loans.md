@@ -1,8 +1,5 @@
 # Negotiation by loans
 
-This work is in attempts/loans.patch, and is not in the engine yet. One test of it fails, `LoansTest.nearStepsAreQuickAgainOnceTheFarRivalIsServed`,
-since watches are not withdrawn yet.
-
 **Problem.** An offer bound nobody, so a lower fragment could use or time out a request on which a higher one was planning. Each starving
 request had added a heuristic with timers of its own: claims, reservations, gatherings, lookouts, handbacks, stays, lingering, last calls and
 echoes. A dozen known issues remained, and a take with a timeout of 0 never read a `variable` on another shard.
@@ -29,6 +26,7 @@ end that the candidate lacks, and asks again without it, until no candidate is l
 | | A revoked round left its ends *broken*, which was offered as blocked. The root saw its oldest step disabled each time, and served a younger one for ever (rivalry seed 37). | A broken end is offered as held. |
 | Attempts are objects in a queue. | The automaton cannot leave out one step, only an end. | An attempt is its withheld ends. Any news puts them back, and the search finds the oldest again. A step that does not fire costs nobody a turn (`Step.propose`). |
 | A loan stands until a lower step is enabled, and is handed back once for each request. | The holder would have to watch for every lower step at every end that it keeps. | It keeps what the survey needs, and answers for all steps there. It returns the rest behind its last share. |
+| | A step was left to a lower fragment that saw less, and so needed one more reason, which it did not have: 1 of 5,000 seeds stuck. | Such a step is the higher one's own. |
 | A watch stands until it trips. | The first near step after a far one then waited for the far site, however much later. | A fragment withdraws its watches when its rounds are over and no own step is awaited. |
 | An end is borrowed for good if nobody below can use it. | Quaymark's pairs of filters could drop an unknown item, though they never do. It made 159 asks and 1,326 loans in 8 s. | A source whose only lower steps are drops is shared once the first is seen. Quaymark makes none. |
 | A dismissed request is gone. | Hiding its whole lane until the home had refused it starved a client that pipelines. The timed simulator found that in 2 of 300 seeds. | Only the mirror's cursor passes it. |
@@ -44,7 +42,13 @@ absence stays until the step has been tried with it, so each try adds a port. Th
 timed simulator holds such connectors to the same bound. In the worst case a step needs one more try for each port on whose absence it relies. The look would
 also have made safety rest on offers. It would delete about 700 lines.
 
-**A fault of phase 2 that the bound found.** A round that waits for several places of a buffer was passed by smaller ones for up to 250 ms. They now queue.
+**A fault of phase 2 that the bound found.** A round that waits for several places of a buffer was passed by smaller ones for up to 250 ms. And two rounds
+that were decided together counted on the same place, so the same writer's was aborted each time. Rounds now leave the places that earlier ones need.
+
+## Checking the checks
+
+The timed simulator at first missed a planted bug that ignores all watches. Its hosts sometimes relay without firing, and so offered a take before a near step could use it.
+Timed runs now take only whole turns, and catch it. `spec/loans.pml` held without loan numbers in wishes, so that is not among its rules.
 
 ## Figures
 
@@ -72,12 +76,31 @@ Each is a piece of its own.
 
 1. **Patience as a connector's setting.** The engine reads `Host.patienceNanos`, which is always 1 s. It needs a flag of `deploy`, and a field in the catalog and in `Part`.
    Two buffers whose room takes 4 s to come back starve with 1 s, and do not with 5 s (`NearStepsTest`).
-2. **A new leader's timers.** `Introductions` still gives up after 300, 700 and 1,200 ms. Waiting for every linked neighbour needs an answer from parts that
-   are asleep, not installed or not running.
-3. **Whole buffers.** A share waits 400 ms for rounds that rely on the other end. At round trips of 600 ms a high writer lost try after try, so `WaitBound` leaves such regions out at scale 100.
-4. **Order among steps that lose.** `Precedence` still leaves out rounds with an absence.
+2. **A new leader's timers.** `Introductions` still gives up after 300, 700 and 1,200 ms. After a slow election two promises conflict: to run again within 2 s, and to serve the oldest first.
+   At round trips of 260 ms, hearing a neighbour takes longer than an election of 1.6 s leaves. `OrderTest` asserts the first and skips the second. Choosing order would also need an answer from
+   neighbours that are asleep, not installed or not running.
+3. **Whole buffers.** A share waits 400 ms for rounds that rely on the other end. At round trips of 600 ms a high writer lost try after try, and at 9 ms a break of 30 ms broke the bound. `WaitBound` leaves such regions out.
+4. **Order among steps that lose.** `Precedence` still leaves out rounds with an absence. Order behind a chain of over 30 routers is the automaton's, in `Outlets`, and is also as it was.
 5. **A cut-off rival.** While it has a request for an end, it decides the lower steps there, and they are in doubt if it is cut off.
 6. **Asking with the share.** A far step at a shared end takes one round trip more than before, unless a watch or its last step has brought the end. A share could count as the ask.
 7. **Folds**, and with them the cost of shared sources.
-8. **The look**, if the worst case above ever shows.
+8. **The look.** As before, a low put flows only if no high put comes during its round, so short gaps in a far high stream go unused. A timed seed showed a low put that had timed out
+   being tried for over 12 round trips. Its tries are now counted, and only the look would serve it.
 9. **A million random connectors** against the reference. That takes about ten core-hours.
+
+## The state of the patch
+
+This work is in attempts/loans.patch, and not in the engine yet. Apply it with `git apply`, which also removes this section, and then delete the file.
+
+| Check | Result |
+|---|---|
+| On the final code: the lints of `automaton`, `engine` and `sim`, engine seeds 200,000 to 204,999, and 292 scripted tests of negotiation | Pass. Two are skipped: a slow election, and a take behind its client's earlier one. |
+| Before the last fix, which is in `Scope`: all tests of `automaton`, `engine` and `sim.cluster`, with 250 timed seeds | Passed, apart from the seed that led to the fix. |
+| Before the last two fixes: 31 fault cases on negotiation | Passed |
+| Likewise: `CrashTest`, `InspectTest`, `WhyTest`, `BrokenLinksTest`, `ChangeUnderFaultsTest` and `MovingItemsTest` | Passed |
+| Likewise: timed seeds 1 to 1,200 | Two failed. One led to the fix for places, and one to leaving priorities out of the check of order. The range was not run again. |
+| The cases of `spec/loans.pml` | Three settings hold, and each of its 11 rules is needed. |
+| Planted bugs, by seeds alone | `never-watch`, `never-dismiss` and `keep-loan-of-lost-holder` were caught. `refuse-at-home` and `forget-revoked-ask` were not run. |
+| Not run | The other modules' tests, `ArchitectureTest`, `docs/check`, the other fault cases, and any benchmark of real servers on the final code. `StoredSamplesTest` did not finish in the time given. |
+
+Each larger range of seeds has found one more fault, so run tens of thousands first.
