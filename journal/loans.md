@@ -5,7 +5,7 @@ request had added a heuristic with timers of its own: claims, reservations, gath
 echoes. A dozen known issues remained, and a take with a timeout of 0 never read a `variable` on another shard.
 
 **Choice.** Each end has one holder, which alone plans on it and times its requests out. The tree is depth-first, so all who could want an end
-lie on one path, and "the higher wins" needs no shared clock. docs/architecture.md has the rules. Two other ways were weighed in a model of
+lie on one path, and "the higher wins" needs no shared clock. The patch's docs/architecture.md has the rules. Two other ways were weighed in a model of
 explicit steps, and not built. One decider for everything made near steps pay the root's distance, 164 ms against 2. Passing tokens by age cost
 23% of contested steps, and nobody asks for a request that is used before it is seen.
 
