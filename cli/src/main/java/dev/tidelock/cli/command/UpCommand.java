@@ -96,12 +96,22 @@ final class UpCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(sites, before.sites()),
                 micros,
                 before.proxied() || faults || roundTrips != null,
-                anyPort ? before.port() : Objects.requireNonNullElse(port, before.port()),
+                firstPort(folder, before),
                 Objects.requireNonNullElse(serverOptions, before.serverOptions()));
         if (saved.isPresent()) {
             LocalCluster.requireCanBecome(folder, asked);
         }
         return asked;
+    }
+
+    private int firstPort(ClusterFolder folder, Layout before) {
+        if (port == null || port != 0) {
+            return Objects.requireNonNullElse(port, before.port());
+        }
+        return folder.isCopy()
+                ? Layout.onFreePorts(Objects.requireNonNullElse(servers, before.servers()))
+                        .port()
+                : before.port();
     }
 
     private static void describe(ClusterFolder folder, List<ClusterFolder.Server> servers) {

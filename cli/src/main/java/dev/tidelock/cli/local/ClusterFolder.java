@@ -66,6 +66,12 @@ public record ClusterFolder(Path path) {
         return read(PROCESSES, Processes.class).orElse(new Processes(List.of(), null));
     }
 
+    /** Whether its last start was in another place, where the original may still run. */
+    public boolean isCopy() {
+        return processes().servers().stream()
+                .anyMatch(server -> !Path.of(server.dataDir()).startsWith(path));
+    }
+
     Set<Link> blocked() {
         return read(FAULTS, Faults.class).map(Faults::blocked).orElse(Set.of());
     }

@@ -71,7 +71,7 @@ final class Daemon {
         for (int port : ports) {
             if (!Patience.until(PORT_PATIENCE, () -> Layout.isFree(port))) {
                 throw Failure.badInput(("%s needs port %d, which is in use. If another local cluster has it, stop that"
-                                + " one with `tidelock down --dir ITS_DIR`, or give this one another --port and --dir.")
+                                + " one with `tidelock down --dir ITS_DIR`, or give this one another --port.")
                         .formatted(name, port));
             }
         }

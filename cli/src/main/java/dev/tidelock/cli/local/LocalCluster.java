@@ -62,18 +62,20 @@ public final class LocalCluster {
     public static void requireCanBecome(ClusterFolder folder, Layout asked) {
         Layout saved = folder.layout();
         String cluster = "the cluster in " + folder.path();
-        if (asked.port() != saved.port() || !asked.sites().equals(saved.sites()) || asked.servers() < saved.servers()) {
-            throw Failure.badInput(("%s has --servers %d --sites %s --port %d. It can gain servers, but not otherwise"
+        if (!asked.sites().equals(saved.sites()) || asked.servers() < saved.servers()) {
+            throw Failure.badInput(("%s has --servers %d --sites %s. It can gain servers, but not otherwise"
                             + " change: leave those options out, or give another --dir.")
-                    .formatted(cluster, saved.servers(), String.join(",", saved.sites()), saved.port()));
+                    .formatted(cluster, saved.servers(), String.join(",", saved.sites())));
         }
         if (asked.proxied() != saved.proxied() && saved.servers() > saved.founded()) {
             throw Failure.badInput(cluster + " has gained servers, which took the port that --faults and --rtt need");
         }
-        boolean rewired =
-                asked.proxied() != saved.proxied() || !asked.roundTripMicros().equals(saved.roundTripMicros());
+        boolean rewired = asked.port() != saved.port()
+                || asked.proxied() != saved.proxied()
+                || !asked.roundTripMicros().equals(saved.roundTripMicros());
         if (rewired && !haveEnded(new LocalCluster(folder, saved).daemons())) {
-            throw Failure.badInput(cluster + " runs with another --rtt or --faults. Run `tidelock down` first.");
+            throw Failure.badInput(
+                    cluster + " runs with another --port, --rtt or --faults. Run `tidelock down` first.");
         }
     }
 

@@ -56,6 +56,33 @@ class LocalClusterTest {
     }
 
     @Test
+    void aCopiedFolderRunsBesideItsOriginalOnOtherPorts(@TempDir Path copy) throws Exception {
+        cli.ok("up", "--dir", folder, "--port", port, "--servers", 1);
+        cli.ok("deploy", "examples/queue.treo");
+        cli.ok("put", "queue/in", 1);
+        assertThat(cli.run("up", "--dir", folder, "--port", port + 3).exits(2).err())
+                .contains("tidelock down");
+        cli.ok("down", "--dir", folder);
+        assertThat(new ProcessBuilder("cp", "-a", folder + "/.", copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        cli.ok("up", "--dir", folder, "--port", 0);
+        try {
+            assertThat(cli.run("up", "--dir", copy, "--port", 0).exits(1).err()).contains("adopt");
+            String address = Cli.json(Files.readString(copy.resolve("cluster.json")))
+                    .at("/servers/0/address")
+                    .asText();
+            cli.ok("adopt", "--yes", "--cluster", address);
+            assertThat(cli.ok("take", "queue/out", "--cluster", address).lines())
+                    .containsExactly("1");
+        } finally {
+            cli.run("down", "--dir", copy);
+        }
+        assertThat(cli.ok("take", "queue/out").lines()).containsExactly("1");
+    }
+
+    @Test
     void aRunningClusterOfOneGainsServers() {
         cli.ok("up", "--dir", folder, "--port", port, "--servers", 1);
         cli.ok("up", "--dir", folder, "--servers", 3);
