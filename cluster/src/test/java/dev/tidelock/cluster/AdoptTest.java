@@ -52,6 +52,37 @@ class AdoptTest {
         return drill;
     }
 
+    @Test
+    void anAdoptionAcceptsNoLaterRollback() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("split", QUEUE, TestCluster.at("in", "a"), TestCluster.at("out", "b"));
+            int reading = cluster.shardOf("split", "out").id();
+            String files = "groups/shard-" + reading;
+            liveMonday(cluster, SERVERS);
+            putBack(cluster, "monday", "", SERVERS);
+            cluster.start(SERVERS);
+            adopt(cluster);
+            cluster.awaitWhole();
+            stop(cluster, SERVERS);
+            save(cluster, "tuesday", files, SERVERS);
+            cluster.start(SERVERS);
+            put(cluster, "split", 1);
+            assertThat(take(cluster, "split", 1)).isEqualTo("1");
+            // The last needs the place of the first, so the writing half knows that the first arrived.
+            for (int seq = 2; seq <= 9; seq++) {
+                put(cluster, "split", seq);
+            }
+
+            stop(cluster, SERVERS);
+            rollBack(cluster, "tuesday", files, SERVERS);
+            cluster.start(SERVERS);
+
+            awaitStop(cluster, reading, "a neighbouring shard knows of a later state");
+            assertThat(recoverAll(cluster).connectors()).contains("split");
+            cluster.awaitWhole();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void foldersThatWereAllPutBackServeOnlyOnceAdoptedAndThenRestartAsUsual(int size) throws IOException {

@@ -209,13 +209,12 @@ public final class Copy implements LocalCopy {
     }
 
     /**
-     * Stops the shard until an operator recovers it, unless one has done so since the connector last changed. Any thread may call.
+     * Stops the shard until an operator recovers it, after that version of the catalog. Any thread may call.
      *
-     * @param why what shows that the shard has lost records of the connector, in words that follow "since"
+     * @param why what shows that the shard has lost records, in words that follow "since"
      */
-    void stop(String connector, String why) {
-        Catalog catalog = context.view().get();
-        if (whyStopped() == null && !Losses.isAccepted(shard, connector, catalog)) {
+    private void stop(String why, Catalog catalog) {
+        if (whyStopped() == null) {
             LOG.error("Stopping shard {}, since {}", shard, why);
             rollback = new Rollback(why, catalog.version());
         }
@@ -395,8 +394,10 @@ public final class Copy implements LocalCopy {
         private void stopIfStillMissed(EngineHost leader, Catalog catalog) {
             var _ = group.thenAccept(started -> started.append(leader.term(), new byte[0], committed -> {
                 if (committed && machine instanceof ShardMachine data) {
+                    Catalog now = context.view().get();
                     missed(data.holdings(), catalog)
-                            .ifPresent(name -> stop(name, "the catalog knows of a later state of " + name));
+                            .filter(name -> !Losses.isAccepted(shard, name, now))
+                            .ifPresent(name -> stop("the catalog knows of a later state of " + name, now));
                 }
             }));
         }
@@ -447,9 +448,13 @@ public final class Copy implements LocalCopy {
 
         @Override
         public boolean acceptsRollback(String connector) {
-            stop(connector, "a neighbouring shard knows of a later state of " + connector);
+            Catalog catalog = context.view().get();
+            if (Losses.isAccepted(shard, connector, catalog) && context.view().sawRecoveryOf(shard)) {
+                return true;
+            }
+            stop("a neighbouring shard knows of a later state of " + connector, catalog);
             context.loop().execute(Copy.this::reviewService);
-            return Losses.isAccepted(shard, connector, context.view().get());
+            return false;
         }
 
         @Override

@@ -1,0 +1,13 @@
+# An adopted shard hid a later loss
+
+**How it showed.** A cluster was adopted. Later a buffer's reading half got items while its third copy was down, and the other two lost their files.
+All 4 items that it held were gone, and `status` said Healthy. Without the adoption, the writing half's evidence stopped the shard.
+
+**Cause.** An operator's word covered every rollback of the shard until the connector next changed. `adopt` gives that word for all shards.
+
+**Fix.** For a neighbour's evidence, a server honours only a word that was given since it started. Putting files back takes a restart.
+If it restarts before the neighbours have agreed, the shard stops again, which loses nothing.
+
+**Not built.** Each part could log which recovery each neighbour has agreed to. That is exact, also for a leader that never restarted, but needs a new stored effect.
+
+**Tests.** `AdoptTest.anAdoptionAcceptsNoLaterRollback` and `faults/adopted_shard_hides_later_loss.py`.
