@@ -8,3 +8,6 @@ The failed run kept no server logs, so this is its likely cause, and not a prove
 **Fix.** If no shard reports an end of the deployment, the catalog must confirm it. Asking the catalog every time would take the console's picture from a connector that runs on while the catalog is away.
 
 **Test.** `CatalogFaultTest.aServerThatReachesNobodyDoesNotDescribeFromMemory`.
+
+**Undone.** With that 503 the console could not draw a connector whose shards are down, which is when an operator needs it. The fix and its unit test are taken
+back, and the case is open. The reply should say instead that it is unconfirmed.

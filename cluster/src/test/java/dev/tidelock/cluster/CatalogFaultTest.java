@@ -64,21 +64,6 @@ class CatalogFaultTest {
     }
 
     @Test
-    void aServerThatReachesNobodyDoesNotDescribeFromMemory() {
-        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
-            cluster.deploy("flow", Traffic.CONNECTOR, TestCluster.at("*", "a"));
-            cluster.awaitWhole();
-            ClusterAdmin alone = cluster.member("c1").admin();
-            assertThat(alone.describe(new Describe("flow")).nodes()).isNotEmpty();
-            cluster.crash("a1", "b1");
-            TestCluster.await(() -> cluster.shardOf("flow", "in"), shard -> shard.leader() == null);
-
-            assertThatThrownBy(() -> alone.describe(new Describe("flow")))
-                    .hasMessageContaining("cannot reach the catalog");
-        }
-    }
-
-    @Test
     void theNextLeaderOfTheCatalogFinishesAChangeWhoseRequestIsGone() {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
             String queue = "main(in, out) { fifo<8>(in, out) }";

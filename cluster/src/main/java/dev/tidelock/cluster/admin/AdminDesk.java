@@ -243,17 +243,7 @@ public final class AdminDesk implements ClusterAdmin {
     public Describe.Reply describe(Describe request) {
         Catalog catalog = sureOf(request.connector());
         Deployment deployment = catalog.requireDeployed(request.connector());
-        Describe.Reply reply = details.detail(deployment, () -> inspector.describe(catalog, deployment));
-        if (!reply.ends().isEmpty()) {
-            return reply;
-        }
-        // No shard has shown that it runs this deployment, and this server's view may be old.
-        if (!Waiting.result(follower.confirm())) {
-            throw Waiting.unavailable("no shard reports on the connector '" + deployment.name()
-                    + "', and this server cannot reach the catalog");
-        }
-        long present = view.get().requireDeployed(deployment.name()).layout().id();
-        return present == deployment.layout().id() ? reply : describe(request);
+        return details.detail(deployment, () -> inspector.describe(catalog, deployment));
     }
 
     @Override
