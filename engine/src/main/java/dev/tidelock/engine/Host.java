@@ -43,6 +43,11 @@ public interface Host {
     /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
     void runAside(long deployment, Job job);
 
+    /** It is asked for with each item, so it must be at hand. */
+    default ChunkIo chunks() {
+        return ChunkIo.NONE;
+    }
+
     /**
      * A neighbour has proved that this shard lost records of the connector. Returns whether an operator has accepted that.
      * If not, the host stops the shard.

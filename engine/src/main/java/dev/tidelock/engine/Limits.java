@@ -18,7 +18,7 @@ public final class Limits {
 
     public static final int CLIENTS_PER_PORT = 1 << 16;
 
-    /** Bytes in one buffer. Beyond it, writers wait even if places are free. */
+    /** Bytes in one buffer that are in no chunk. Beyond it, writers wait even if places are free. */
     public static final long BUFFER_BYTES = 128L << 20;
 
     /** A buffer or client that holds less than this is held back only if very many others are full too. */

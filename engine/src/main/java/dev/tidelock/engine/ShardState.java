@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
@@ -21,6 +22,9 @@ public interface ShardState {
 
     /** Roughly what its items, outcomes and clients take of the heap. It visits every client. */
     long heapBytes();
+
+    /** Those that its buffers list now. */
+    Set<Chunk> chunks();
 
     /** Null unless a running part has this client at this output. */
     @Nullable
@@ -56,7 +60,13 @@ public interface ShardState {
 
     /** The state at one point of the log. */
     interface Snapshot {
-        /** It flushes the stream between stretches that later snapshots are likely to repeat. */
+        /**
+         * It first {@linkplain ChunkSink#sync syncs} its chunks. It flushes the stream between stretches that later snapshots are
+         * likely to repeat.
+         */
         void writeTo(OutputStream out) throws IOException;
+
+        /** The files without which it is not whole. */
+        Set<Chunk> chunks();
     }
 }

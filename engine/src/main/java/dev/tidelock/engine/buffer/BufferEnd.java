@@ -53,6 +53,9 @@ public final class BufferEnd extends OwnEnd {
     /** Null at the reading end of a whole buffer. */
     private final @Nullable Weight weight;
 
+    /** Only at the end by which items leave this shard, and null until the buffer has been long. */
+    private @Nullable Pager pager;
+
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
@@ -117,8 +120,18 @@ public final class BufferEnd extends OwnEnd {
                 && twin.uses == 0
                 && twin.reserved == 0
                 && yielding == null
+                && !awaitsDisk()
                 && reasonRounds < REASON_ROUNDS_IN_A_ROW
                 && !(kind() == End.Kind.PUSH && isOverLimit());
+    }
+
+    @Override
+    public boolean awaitsDisk() {
+        var items = store.items();
+        return items.hasChunks()
+                && kind() == End.Kind.POP
+                && items.loadedEnd() < items.end()
+                && items.loadedEnd() <= Math.max(lane.cursor, items.start());
     }
 
     /**
@@ -155,16 +168,56 @@ public final class BufferEnd extends OwnEnd {
             return twin == null ? 0 : twin.fullness();
         }
         double places = (double) store.items().size() / buffer.capacity();
-        double bytes = Math.max(weight.fullness(), (double) store.items().bytes() / Limits.BUFFER_BYTES);
+        double bytes = Math.max(weight.fullness(), (double) store.items().looseBytes() / Limits.BUFFER_BYTES);
         return Math.min(1, Math.max(places, bytes));
     }
 
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
     void weigh() {
         if (weight != null) {
-            var _ = weight.weigh(store.items().heapBytes());
+            var items = store.items();
+            var _ = weight.weigh(items.heapBytes());
+            if (items.hasChunks()
+                    || items.heapBytes() > region.context.host.chunks().headBytes()) {
+                BufferEnd exit = isSplit() ? this : twin;
+                if (exit != null) {
+                    exit.pager().schedule();
+                }
+            }
         } else if (twin != null) {
             twin.weigh();
+        }
+    }
+
+    private Pager pager() {
+        if (pager == null) {
+            pager = new Pager(this);
+            region.pagedEnds.add(this);
+        }
+        return pager;
+    }
+
+    /** Rounds, offers or the other half have been given the items below this index. */
+    long handedOut() {
+        return half instanceof BufferHalf.Writing writing ? writing.sent() : Math.max(lane.cursor, lane.offered);
+    }
+
+    /** Items have gone to the disk or come from it. */
+    void paged() {
+        weigh();
+        review();
+        if (twin != null) {
+            twin.review();
+        }
+    }
+
+    private void review() {
+        lane.refresh();
+        changed();
+        region.roomChanged();
+        region.part.noteActivity();
+        if (half != null) {
+            half.changed();
         }
     }
 
@@ -231,7 +284,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         protected boolean isOverOwnLimit() {
-            return store.items().bytes() > Limits.BUFFER_BYTES;
+            return store.items().looseBytes() > Limits.BUFFER_BYTES;
         }
 
         /** It may be where the items of another buffer go next. */
@@ -242,13 +295,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         protected void reviewed() {
-            lane.refresh();
-            changed();
-            region.roomChanged();
-            region.part.noteActivity();
-            if (half != null) {
-                half.changed();
-            }
+            BufferEnd.this.review();
         }
     }
 
@@ -285,7 +332,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         public long limit() {
-            return store.items().end();
+            return store.items().loadedEnd();
         }
 
         @Override

@@ -133,6 +133,10 @@ abstract sealed class BufferHalf {
             return trustsCredit ? end.store.credit().limit() : 0;
         }
 
+        long sent() {
+            return sent;
+        }
+
         void trustSavedCredit() {
             if (!trustsCredit) {
                 trustsCredit = true;
@@ -214,8 +218,9 @@ abstract sealed class BufferHalf {
             }
             var items = end.store.items();
             sent = Math.max(sent, items.start());
-            long stop = Math.min(saved, sent + Math.max(LEAST_AT_A_TIME, end.buffer.capacity() / 8));
-            if (stop < saved) {
+            long ready = Math.min(saved, items.loadedEnd());
+            long stop = Math.min(ready, sent + Math.max(LEAST_AT_A_TIME, end.buffer.capacity() / 8));
+            if (stop < ready) {
                 sendRest.schedule();
             }
             while (sent < stop

@@ -22,6 +22,12 @@ public final class Buffers {
 
     public Buffers(LivePart part, List<OwnEnd> ends) {
         join(ends);
+        // The host, which says when a buffer is long, is attached only after this.
+        for (OwnEnd own : ends) {
+            if (own instanceof BufferEnd end && end.store.items().size() > 1) {
+                part.context.sweeping.add(end::weigh);
+            }
+        }
         Rings.mark(ends);
         part.account.onRationing(new Passes(part, ends).chore);
         long dueNanos = part.context.nowNanos + WORD_DUE_NANOS;

@@ -1,7 +1,6 @@
 package dev.tidelock.engine.deploy;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
@@ -16,7 +15,6 @@ import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -143,7 +141,7 @@ public final class Stocks {
 
     private static boolean isFigure(EndStore stored) {
         Items items = stored.items();
-        Value first = items.size() > 0 ? items.at(items.start()) : stored.content();
+        Value first = items.loadedEnd() > items.start() ? items.at(items.start()) : stored.content();
         return first != null && first.isFigure();
     }
 
@@ -156,13 +154,11 @@ public final class Stocks {
                         .sum();
     }
 
-    /** There may be millions, so their effects are made only as they are written. */
     private static Iterable<Effect> items(Items items, Move move) {
-        Value[] values = new Value[Math.toIntExact(move.count())];
-        Arrays.setAll(values, index -> items.at(items.start() + move.skip() + index));
+        long first = items.start() + move.skip();
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
-                Lists.transform(Arrays.asList(values), value -> new Effect.Append(move.end(), value)));
+                items.describe(move.end(), first, first + move.count()));
     }
 
     /**

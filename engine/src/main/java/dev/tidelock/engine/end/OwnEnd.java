@@ -62,6 +62,11 @@ public abstract class OwnEnd extends LiveEnd {
         return true;
     }
 
+    /** Whether it has a next item, which is not in the heap yet. It then looks empty, and is not. */
+    public boolean awaitsDisk() {
+        return false;
+    }
+
     /** A round has needed the end, and could not have it. */
     public void needRefused() {}
 

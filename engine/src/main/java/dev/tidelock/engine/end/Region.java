@@ -10,6 +10,7 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,6 +29,9 @@ public abstract class Region {
 
     /** A take has timed out here, and its reader is expected back until this time. */
     public long polledUntilNanos = Long.MIN_VALUE;
+
+    /** Its ends of buffers that have been long enough to use the disk. */
+    public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
     private final int firstEnd;
     private final Chore run;
@@ -79,6 +83,11 @@ public abstract class Region {
     /** Whether it has had no time yet to see if its waiting requests can be served. */
     public boolean isBehind() {
         return (run.isQueued() && context.firing.isBehind()) || isSearching();
+    }
+
+    /** Whether a request may have a partner here that is still being read. */
+    public boolean awaitsDisk() {
+        return !pagedEnds.isEmpty() && pagedEnds.stream().anyMatch(OwnEnd::awaitsDisk);
     }
 
     /** One of this fragment's ends, by the number that the log has for it. */

@@ -180,6 +180,7 @@ final class Timeouts implements Overdue {
             boolean lingers = mayLinger(first) && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
             lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && awaitsStep(overdueNanos));
             lingers = lingers && !first.stayIsOver;
+            lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && lane.port.region.awaitsDisk());
             first.lingered |= lingers;
             if (lingers) {
                 lane.port.overdue.add(lane);
@@ -305,6 +306,9 @@ final class Timeouts implements Overdue {
         }
         if (lane.part.isPaused()) {
             return ClientLane.BEING_CHANGED;
+        }
+        if (lane.port.region.awaitsDisk()) {
+            return "a buffer's next item is still being read from the disk";
         }
         return lane.kept.hasRoomForTimeout()
                 ? "an earlier seq is still waiting"

@@ -3,6 +3,8 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.Overflow;
@@ -11,6 +13,7 @@ import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.BackupReader;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Spill;
@@ -19,15 +22,19 @@ import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Part;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
 public final class CommittedState implements ShardState {
     private final Store store;
     private final Spill spill;
+    private final ChunkSink sink;
 
-    private CommittedState(Store store, Spill spill) {
+    private CommittedState(Store store, Spill spill, ChunkSink sink) {
+        this.sink = sink;
         this.spill = spill;
         this.store = store;
     }
@@ -37,7 +44,11 @@ public final class CommittedState implements ShardState {
     }
 
     public static ShardState empty(int shard, Overflow overflow) {
-        return new CommittedState(new Store(shard), new Spill(overflow));
+        return empty(shard, overflow, ChunkSink.NONE);
+    }
+
+    public static ShardState empty(int shard, Overflow overflow, ChunkSink sink) {
+        return new CommittedState(new Store(shard), new Spill(overflow), sink);
     }
 
     public static ShardState restore(InputStream snapshot) throws IOException {
@@ -45,20 +56,36 @@ public final class CommittedState implements ShardState {
     }
 
     public static ShardState restore(InputStream snapshot, Overflow overflow) throws IOException {
+        return restore(snapshot, overflow, ChunkSink.NONE);
+    }
+
+    public static ShardState restore(InputStream snapshot, Overflow overflow, ChunkSink sink) throws IOException {
         Spill spill = new Spill(overflow);
-        return new CommittedState(Store.readFrom(snapshot, spill), spill);
+        return new CommittedState(Store.readFrom(snapshot, spill), spill, sink);
     }
 
     @Override
     public void apply(ByteString record) {
-        RecordReader.read(record, store::apply);
+        RecordReader.read(record, this::applyEffect);
         spill.review(store, record.size());
     }
 
     @Override
     public void applyOwn(Turn turn) {
-        requireNonNull(((TurnResult) turn).written()).replay(store::apply);
+        requireNonNull(((TurnResult) turn).written()).replay(this::applyEffect);
         spill.review(store, requireNonNull(turn.record()).size());
+    }
+
+    private void applyEffect(Effect effect) {
+        if (effect instanceof Effect.Seal seal) {
+            sink.save(seal.chunk(), store.itemsOf(seal));
+        }
+        store.apply(effect);
+    }
+
+    @Override
+    public Set<Chunk> chunks() {
+        return store.chunks();
     }
 
     @Override
@@ -98,7 +125,19 @@ public final class CommittedState implements ShardState {
 
     @Override
     public Snapshot snapshot() {
-        return store.copy()::writeTo;
+        Store copy = store.copy();
+        return new Snapshot() {
+            @Override
+            public void writeTo(OutputStream out) throws IOException {
+                sink.sync(copy.chunks());
+                copy.writeTo(out);
+            }
+
+            @Override
+            public Set<Chunk> chunks() {
+                return copy.chunks();
+            }
+        };
     }
 
     @Override
@@ -112,7 +151,7 @@ public final class CommittedState implements ShardState {
 
             @Override
             public ShardState finish(long backupTerm) throws IOException {
-                return new CommittedState(reader.finish(store, backupTerm), spill);
+                return new CommittedState(reader.finish(store, backupTerm), spill, sink);
             }
         };
     }

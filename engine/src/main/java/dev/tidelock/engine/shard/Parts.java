@@ -353,7 +353,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
             if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
                 var items = end.store.items();
-                for (long index = items.start(); index < items.end() && found.size() < limit; index++) {
+                for (long index = items.start(); index < items.loadedEnd() && found.size() < limit; index++) {
                     found.add(items.at(index));
                 }
             }

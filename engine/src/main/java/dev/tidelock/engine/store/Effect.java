@@ -1,6 +1,7 @@
 package dev.tidelock.engine.store;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -127,6 +128,12 @@ public sealed interface Effect {
 
     /** Adds an item to a buffer other than by a step. */
     record Append(int end, Value value) implements Effect {}
+
+    /** The items of a buffer's tail from {@code first} on become this chunk, which each copy writes from its own memory. */
+    record Seal(int end, long first, Chunk chunk) implements Effect {}
+
+    /** Adds {@code count} of a chunk's items to a buffer, leaving out the first {@code skip}. The file must come by another way. */
+    record AppendChunk(int end, Chunk chunk, int skip, int count) implements Effect {}
 
     /** The other half of a split buffer has saved the items below {@code index}. */
     record Delivered(int end, long index) implements Effect {}

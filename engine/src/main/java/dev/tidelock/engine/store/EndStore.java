@@ -43,13 +43,9 @@ public final class EndStore {
         return index;
     }
 
-    /** The items, kept takes and cells' contents of a part's ends, once for each holder. */
+    /** The loose items, kept takes and cells' contents of a part's ends, once for each holder. */
     static void forEachValue(List<EndStore> ends, Consumer<Value> work) {
-        ends.stream().map(EndStore::items).distinct().forEach(items -> {
-            for (long index = items.start(); index < items.end(); index++) {
-                work.accept(items.at(index));
-            }
-        });
+        ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(work));
         ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(work)));
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
@@ -132,9 +128,7 @@ public final class EndStore {
             }
             case PUSH, POP -> {
                 out.accept(new Effect.Restart(index, firstIndex));
-                for (long item = items.start(); item < items.end(); item++) {
-                    out.accept(new Effect.Append(index, items.at(item)));
-                }
+                items.describe(index, items.start(), items.end()).forEach(out);
                 if (credit != null) {
                     out.accept(credit);
                 }

@@ -55,9 +55,13 @@ public final class Format {
     static final int CREDIT = 35;
     static final int REVISION = 36;
     static final int SAVE_AT = 39;
+    static final int SEAL = 41;
+    static final int APPEND_CHUNK = 42;
 
     // Only in the snapshots of restored shards, from version 5 on.
     static final int SKIP_TERMS = 40;
+
+    static final int HASH_BYTES = 32;
 
     static final int NO_VALUE = 0;
     static final int NEW_JSON = 1;

@@ -189,6 +189,9 @@ public final class PartStore {
             case Effect.Generation next -> ends.get(next.end()).generations().set(next);
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
+            case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
+            case Effect.AppendChunk append ->
+                ends.get(append.end()).items().add(append.chunk(), append.skip(), append.count());
             case Effect.Orphan orphan -> orphans.add(orphan);
             case Effect.Locate locate -> locations.put(locate.origin(), locate);
             case Effect.Time time -> timeNanos = time.nanos();

@@ -2,8 +2,10 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
@@ -89,6 +91,8 @@ public final class RecordReader {
             case Format.TIME -> new Effect.Time(number());
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
+            case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
+            case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
             case Format.REVISION -> new Effect.Revision(small(), number());
@@ -125,6 +129,10 @@ public final class RecordReader {
                 new Effect.Orphan(End.Kind.valueOf(in.readString()), in.readString(), number(), in.readBytes());
             default -> throw new IOException("a record has the unknown effect " + tag);
         };
+    }
+
+    private Chunk chunk() throws IOException {
+        return new Chunk(HashCode.fromBytes(in.readRawBytes(Format.HASH_BYTES)), small(), small());
     }
 
     private Effect.SavedHold held() throws IOException {

@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,6 +101,15 @@ public final class RecordWriter {
                 numbers(Format.APPEND, append.end());
                 value(append.value());
             }
+            case Effect.Seal seal -> {
+                numbers(Format.SEAL, seal.end(), seal.first());
+                chunk(seal.chunk());
+            }
+            case Effect.AppendChunk append -> {
+                numbers(Format.APPEND_CHUNK, append.end());
+                chunk(append.chunk());
+                numbers(append.skip(), append.count());
+            }
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
             case Effect.Credit credit ->
                 numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
@@ -171,6 +181,11 @@ public final class RecordWriter {
                 bytes.writeBytes(orphan.state());
             }
         }
+    }
+
+    private void chunk(Chunk chunk) throws IOException {
+        out.writeRawBytes(chunk.hash().asBytes());
+        numbers(chunk.count(), chunk.itemBytes());
     }
 
     private void prepare(Effect.Prepare prepare) throws IOException {

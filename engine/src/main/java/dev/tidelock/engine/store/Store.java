@@ -2,13 +2,18 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Overflow;
+import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +89,18 @@ public final class Store {
             }
             default -> requireNonNull(selected).apply(effect);
         }
+    }
+
+    /** The items that the effect, which must be the next to be applied, takes out of the heap. */
+    public List<Value> itemsOf(Effect.Seal seal) {
+        Items items = requireNonNull(selected).ends().get(seal.end()).items();
+        return items.copyOfTail(seal.first(), seal.first() + seal.chunk().count());
+    }
+
+    public Set<Chunk> chunks() {
+        Set<Chunk> chunks = new LinkedHashSet<>();
+        parts().forEach(part -> part.ends().forEach(end -> end.items().forEachChunk(chunks::add)));
+        return chunks;
     }
 
     /** A copy that shares only immutable objects with this store. */

@@ -31,6 +31,8 @@ public enum Counter {
     TREE_CHANGES,
     LINKS_LOST,
     PARCELS_PASSED,
+    CHUNKS_SEALED,
+    CHUNKS_LOADED,
     COPIES_BEGUN,
     PARTS_LEFT,
     PARTS_ARRIVED,

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.store;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
@@ -61,7 +62,13 @@ final class Samples {
     }
 
     private static List<Effect> pauseEffects() {
+        List<Value> sealed = List.of(ORDER, BYTES);
+        Chunk chunk = ChunkFormat.describe(sealed, ChunkFormat.encode(sealed));
         return List.of(
+                new Effect.Append(POP, ORDER),
+                new Effect.Append(POP, BYTES),
+                new Effect.Seal(POP, 0, chunk),
+                new Effect.AppendChunk(POP, chunk, 1, 1),
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
                 new Effect.Time(9_000_000_000L),
                 new Effect.Credit(PUSH, 9, 2, -1),

@@ -47,7 +47,12 @@ final class Auditor {
     private final Set<Share> everPrepared = new HashSet<>();
     private final Map<Seq, Settlement> settlements = new HashMap<>();
     private final Map<Long, LossyWays> lossyWays = new HashMap<>();
+    private final ChunkFiles chunks;
     private long deployment;
+
+    Auditor(ChunkFiles chunks) {
+        this.chunks = chunks;
+    }
 
     /** The shard's committed state, as a follower that never restarted has it. */
     Store saved(int shard) {
@@ -293,12 +298,16 @@ final class Auditor {
         }
     }
 
-    private static void checkHalves(Buffer buffer, Items written, Items received) {
+    private void checkHalves(Buffer buffer, Items written, Items received) {
         checkState(written.start() <= received.end(), "%s let go of an item that its reader has not saved", buffer);
         checkState(received.end() <= written.end(), "%s passed on an item that its writer has not saved", buffer);
         checkState(written.end() - received.start() <= buffer.capacity(), "%s is over its capacity", buffer);
         for (long index = Math.max(written.start(), received.start()); index < received.end(); index++) {
-            checkState(written.at(index).equals(received.at(index)), "the halves of %s differ at %s", buffer, index);
+            checkState(
+                    chunks.item(written, index).equals(chunks.item(received, index)),
+                    "the halves of %s differ at %s",
+                    buffer,
+                    index);
         }
     }
 

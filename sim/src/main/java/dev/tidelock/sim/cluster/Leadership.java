@@ -54,6 +54,7 @@ final class Leadership {
         long turnNanos = random.nextInt(8) == 0 ? 0 : Host.NONE.turnNanos();
         long slowestNanos = random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
         this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
+        machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
         engine.attach(machine);
         wakeAt(clock.nanos());
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Host;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,8 @@ final class Machine implements Host {
         throw new AssertionError("a neighbour takes an intact part of " + connector + " for one that was put back");
     };
 
+    ChunkIo chunks = ChunkIo.NONE;
+
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
         this.turnNanos = turnNanos;
         this.simulatedNanos = simulatedNanos;
@@ -37,6 +40,11 @@ final class Machine implements Host {
     @Override
     public boolean acceptsRollback(String connector) {
         return operator.test(connector);
+    }
+
+    @Override
+    public ChunkIo chunks() {
+        return chunks;
     }
 
     @Override

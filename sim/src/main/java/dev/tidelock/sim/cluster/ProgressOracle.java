@@ -131,13 +131,13 @@ final class ProgressOracle {
     private @Nullable Value head(EndStore pop) {
         long index = pop.items().start();
         return pop.items().size() > 0
-                ? pop.items().at(index)
+                ? world.chunks.item(pop.items(), index)
                 : stored(
                                 buffer(pop.end()).writerShard(),
                                 End.Kind.PUSH,
                                 pop.end().name())
                         .filter(push -> push.items().end() > index)
-                        .map(push -> push.items().at(index))
+                        .map(push -> world.chunks.item(push.items(), index))
                         .orElse(null);
     }
 

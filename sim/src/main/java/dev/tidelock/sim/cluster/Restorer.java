@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.shard.CommittedState;
 import java.io.IOException;
@@ -69,7 +70,8 @@ final class Restorer {
 
     private void restore(Capture capture) {
         try {
-            ShardState.Loader loader = CommittedState.empty(capture.shard().id).load();
+            ShardState.Loader loader = CommittedState.empty(capture.shard().id, Overflow.NONE, world.chunks)
+                    .load();
             for (ByteString rest = capture.state(); !rest.isEmpty(); ) {
                 int bytes = 1 + random.nextInt(Math.min(rest.size(), LARGEST_PIECE_BYTES));
                 loader.add(rest.substring(0, bytes));

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
@@ -32,7 +33,7 @@ final class Shard {
         this.id = id;
         this.world = world;
         this.random = random;
-        this.committed = CommittedState.empty(id);
+        this.committed = CommittedState.empty(id, Overflow.NONE, world.chunks);
         elect();
     }
 
@@ -102,7 +103,7 @@ final class Shard {
     private void elect() {
         if (random.nextBoolean()) {
             try {
-                committed = CommittedState.restore(snapshot().newInput());
+                committed = CommittedState.restore(snapshot().newInput(), Overflow.NONE, world.chunks);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

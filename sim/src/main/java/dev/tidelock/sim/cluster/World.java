@@ -18,10 +18,12 @@ final class World {
     final Map<Integer, Shard> shards = new TreeMap<>();
     final List<Client> clients = new ArrayList<>();
     final List<Call> history = new ArrayList<>();
-    final Auditor auditor = new Auditor();
+    final ChunkFiles chunks = new ChunkFiles();
+    final Auditor auditor = new Auditor(chunks);
     final Vigil vigil = new Vigil(this);
     final Tripwire tripwire = new Tripwire(this);
     final Network network;
+    final ChunkDisk disk;
     final Operator operator;
     boolean timeoutsAllowed = true;
     /** Operations whose clients have heard an outcome. */
@@ -36,6 +38,7 @@ final class World {
     World(Scenario scenario, SplittableRandom random) {
         this.random = random;
         this.network = new Network(clock, random.split(), shards);
+        this.disk = new ChunkDisk(this, random.split());
         this.operator = new Operator(this, scenario, random.split());
         operator.deploy();
         while (operator.isBusy()) {

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
@@ -37,6 +38,8 @@ final class Lockstep {
 
     /** For the terms to come. */
     Quarters quarters = Quarters.ENDLESS;
+
+    final ChunkFiles chunks = new ChunkFiles();
 
     /** If it is set, each later leader's clock has a random origin and rate. */
     @Nullable
@@ -186,7 +189,7 @@ final class Lockstep {
         this.plan = plan;
         this.portShards = new TreeMap<>(plan.portShards());
         for (Part part : plan.parts()) {
-            logs.put(part.shard(), CommittedState.empty(part.shard()));
+            logs.put(part.shard(), CommittedState.empty(part.shard(), Overflow.NONE, chunks));
             elect(part.shard());
             host(part.shard()).engine.admin().install(asStored.apply(part), List.of(), () -> {});
         }
@@ -210,7 +213,7 @@ final class Lockstep {
 
     /** Starts a shard that runs nothing. */
     Host addShard(int shard) {
-        logs.put(shard, CommittedState.empty(shard));
+        logs.put(shard, CommittedState.empty(shard, Overflow.NONE, chunks));
         elect(shard);
         return host(shard);
     }
@@ -338,7 +341,7 @@ final class Lockstep {
 
     /** Starts a new term on that snapshot, however old it is. */
     void restore(int shard, ByteString snapshot) throws IOException {
-        logs.put(shard, CommittedState.restore(snapshot.newInput()));
+        logs.put(shard, CommittedState.restore(snapshot.newInput(), Overflow.NONE, chunks));
         elect(shard);
     }
 

@@ -1,0 +1,39 @@
+package dev.tidelock.engine;
+
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * How an engine has its host write and read chunks. No call waits. Each is answered once, in any order, by running one of
+ * its two callbacks as an input to the engine, and never within the call. The host reports failures, and the engine tries again.
+ */
+public interface ChunkIo {
+    /** For a host without a disk. Nothing is sealed, and no read is answered. */
+    ChunkIo NONE = new ChunkIo() {
+        @Override
+        public long headBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {}
+
+        @Override
+        public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {}
+    };
+
+    /** A chunk ends with the item that brings it to so many bytes of heap. */
+    default long chunkBytes() {
+        return 1 << 20;
+    }
+
+    /** So many bytes of heap at a buffer's front are not sealed, or are read ahead. It is positive, and may change at any time. */
+    long headBytes();
+
+    /** Once it is written, {@link #read} finds the chunk. */
+    void write(List<Value> items, Consumer<Chunk> written, Runnable failed);
+
+    /** Gives all of the chunk's items, checked against its hash. */
+    void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed);
+}

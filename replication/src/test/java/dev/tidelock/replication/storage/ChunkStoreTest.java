@@ -1,0 +1,70 @@
+package dev.tidelock.replication.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.HashCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ChunkStoreTest {
+    private static final Path FOLDER = Path.of("/copy/chunks");
+    private static final byte[] CONTENT = "an item ".repeat(20).getBytes(UTF_8);
+
+    private final FakeDisk disk = new FakeDisk(1, 16);
+
+    @Test
+    void aSyncedChunkOutlivesAPowerCutWhicheverCallFailedBefore() throws IOException {
+        for (int seed = 0; seed < 500; seed++) {
+            FakeDisk failing = new FakeDisk(seed, 16);
+            ChunkStore store = new ChunkStore(failing, FOLDER);
+            int failingCall = seed % 10;
+            failing.inject(call -> call.number() == failingCall ? FakeDisk.Fault.ERROR : FakeDisk.Fault.NONE);
+            HashCode hash;
+            try {
+                hash = save(store);
+            } catch (IOException _) {
+                hash = save(store);
+            }
+            failing.losePower();
+
+            assertThat(new ChunkStore(failing, FOLDER).read(hash)).isEqualTo(CONTENT);
+            assertThat(failing.list(FOLDER)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aDamagedChunkIsMissingUntilItIsPutAgain() throws IOException {
+        ChunkStore store = new ChunkStore(disk, FOLDER);
+        HashCode hash = save(store);
+        disk.flipBit(FOLDER.resolve(hash.toString()), 70);
+
+        assertThatThrownBy(() -> store.read(hash)).isInstanceOf(DamagedException.class);
+        assertThatThrownBy(() -> store.sync(List.of(hash))).hasMessageContaining("lacks 1");
+        assertThat(store.read(save(store))).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aSweepKeepsWhatIsInUseOrWasPutSinceItsMark() throws IOException {
+        ChunkStore store = new ChunkStore(disk, FOLDER);
+        HashCode used = store.put(new byte[] {1});
+        HashCode unused = store.put(new byte[] {2});
+        var _ = store.put(CONTENT);
+        long mark = store.mark();
+        HashCode again = store.put(CONTENT);
+        store.sweep(Set.of(used), mark);
+
+        assertThat(new ChunkStore(disk, FOLDER).missing(List.of(used, unused, again)))
+                .containsExactly(unused);
+    }
+
+    private static HashCode save(ChunkStore store) throws IOException {
+        HashCode hash = store.put(CONTENT);
+        store.sync(List.of(hash));
+        return hash;
+    }
+}

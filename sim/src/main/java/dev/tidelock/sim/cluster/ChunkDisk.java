@@ -1,0 +1,60 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** The leaders' way to {@link ChunkFiles}, which is slow and fails at times. Chunks are tiny, so that short buffers have some. */
+final class ChunkDisk {
+    private static final int CALLS_FOR_EACH_FAILURE = 10;
+
+    /** More than one simulated item takes of the heap, and less than two. */
+    private static final int OVER_ONE_ITEM_BYTES = 100;
+
+    private final World world;
+    private final SplittableRandom random;
+    private final boolean seals;
+
+    ChunkDisk(World world, SplittableRandom random) {
+        this.world = world;
+        this.random = random;
+        this.seals = random.nextBoolean();
+    }
+
+    ChunkIo connect(Consumer<Runnable> inputs) {
+        long chunkBytes = random.nextBoolean() ? 1 : OVER_ONE_ITEM_BYTES;
+        long slowestNanos = (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
+        return new ChunkIo() {
+            @Override
+            public long chunkBytes() {
+                return chunkBytes;
+            }
+
+            @Override
+            public long headBytes() {
+                return seals ? 1 : Long.MAX_VALUE;
+            }
+
+            @Override
+            public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
+                answer("write", () -> written.accept(world.chunks.write(items)), failed);
+            }
+
+            @Override
+            public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
+                answer("read", () -> loaded.accept(world.chunks.read(chunk)), failed);
+            }
+
+            private void answer(String call, Runnable succeeded, Runnable failed) {
+                boolean fails = random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
+                if (fails) {
+                    world.count("chunk's " + call + " fails");
+                }
+                world.clock.after(random.nextLong(slowestNanos), () -> inputs.accept(fails ? failed : succeeded));
+            }
+        };
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Buffers whose middles are in chunks, on a disk that the tests hold up and break. */
+class BacklogTest {
+    private static final String QUEUE = "(in, out) { fifo<100000>(in, x) sync(x, out) }";
+    private static final List<Value> ITEMS =
+            IntStream.range(0, 5000).mapToObj(Service::item).toList();
+
+    /** Answers between ticks, the latest call first. */
+    private static final class Disk implements ChunkIo {
+        final Lockstep cluster;
+        final Deque<Runnable> calls = new ArrayDeque<>();
+        boolean failing;
+
+        Disk(String definition, String placement) {
+            cluster = new Lockstep(definition, placement);
+            attach();
+        }
+
+        @Override
+        public long chunkBytes() {
+            return 8000;
+        }
+
+        @Override
+        public long headBytes() {
+            return 16_000;
+        }
+
+        @Override
+        public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
+            calls.add(failing ? failed : () -> written.accept(cluster.chunks.write(items)));
+        }
+
+        @Override
+        public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
+            calls.add(failing ? failed : () -> loaded.accept(cluster.chunks.read(chunk)));
+        }
+
+        void attach() {
+            cluster.shards().forEach(shard -> cluster.host(shard).machine.chunks = this);
+        }
+
+        void run(int ticks) {
+            cluster.run(ticks, () -> {
+                while (!calls.isEmpty()) {
+                    calls.removeLast().run();
+                }
+            });
+        }
+
+        void fill() {
+            ITEMS.forEach(cluster.open("in")::put);
+            run(300);
+        }
+
+        Service takeAll() {
+            Service out = cluster.open("out");
+            ITEMS.forEach(_ -> out.take());
+            return out;
+        }
+
+        /** Takes the loose head, while no read is answered. */
+        Service takeHead() {
+            Service out = cluster.open("out");
+            int count = 0;
+            for (long bytes = 0; bytes < headBytes(); count++) {
+                bytes += Long.BYTES + ITEMS.get(count).heapBytes();
+                out.take();
+            }
+            cluster.run(100);
+            assertThat(out.taken).isEqualTo(ITEMS.subList(0, count));
+            return out;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 out=0", "in=0 x=1 out=1", "in=0 x=0 out=1", "in=1 x=1 out=0"})
+    void aBacklogOutlivesARestartAndDrainsInOrder(String placement) throws IOException {
+        Disk disk = new Disk(QUEUE, placement);
+        disk.fill();
+        assertThat(disk.cluster.count("chunks_sealed")).isGreaterThan(40);
+        for (int shard : List.copyOf(disk.cluster.shards())) {
+            var _ = disk.cluster.restart(shard);
+        }
+        disk.attach();
+        Service out = disk.takeAll();
+        disk.run(2000);
+
+        assertThat(out.taken).isEqualTo(ITEMS);
+        assertThat(disk.cluster.count("chunks_loaded")).isGreaterThan(40);
+    }
+
+    @Test
+    void aBacklogThatNobodyReadsIsNotLoaded() {
+        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+        disk.fill();
+        assertThat(disk.cluster.count("chunks_loaded")).isZero();
+
+        var _ = disk.takeHead();
+        disk.run(100);
+        assertThat(disk.cluster.count("chunks_loaded")).isEqualTo(2);
+    }
+
+    @Test
+    void aWritingHalfSealsWhileItsReadingHalfIsAway() {
+        Disk disk = new Disk(QUEUE, "in=0 x=1 out=1");
+        disk.cluster.host(1).paused = true;
+        disk.cluster.elect(0);
+        disk.attach();
+        disk.fill();
+        assertThat(disk.cluster.host(0).count("chunks_sealed")).isGreaterThan(40);
+
+        disk.cluster.host(1).paused = false;
+        Service out = disk.takeAll();
+        disk.run(3000);
+        assertThat(out.taken).isEqualTo(ITEMS);
+        assertThat(disk.cluster.host(0).count("chunks_loaded")).isGreaterThan(40);
+    }
+
+    @Test
+    void aReaderMayOvertakeASlowWrite() {
+        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+        ITEMS.forEach(disk.cluster.open("in")::put);
+        disk.cluster.run(100);
+        assertThat(disk.calls).isNotEmpty();
+        Service out = disk.takeAll();
+        disk.cluster.run(100);
+        disk.run(100);
+
+        assertThat(out.taken).isEqualTo(ITEMS);
+        assertThat(disk.cluster.count("chunks_sealed")).isZero();
+    }
+
+    @Test
+    void failedWritesAndReadsAreTriedAgain() {
+        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+        disk.failing = true;
+        disk.fill();
+        assertThat(disk.cluster.count("chunks_sealed")).isZero();
+        disk.failing = false;
+        disk.run(300);
+
+        disk.failing = true;
+        Service out = disk.takeAll();
+        disk.run(500);
+        assertThat(out.taken).hasSizeBetween(100, 300);
+        disk.failing = false;
+        disk.run(500);
+        assertThat(out.taken).isEqualTo(ITEMS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 low=0 out=0", "in=0 x=0 y=1 low=1 out=1", "in=1 x=1 y=0 low=0 out=0"})
+    void anUnloadedHeadKeepsItsPriority(String placement) {
+        Disk disk =
+                new Disk("(in, low, out) { fifo<100000>(in, x) sync(x, y) prioritymerger(y, low, out) }", placement);
+        disk.fill();
+        Service out = disk.takeAll();
+        Service low = disk.cluster.open("low");
+        low.put(Value.NULL);
+        disk.cluster.run(500);
+        assertThat(out.taken).isNotEmpty().hasSizeLessThan(ITEMS.size());
+        assertThat(low.completions()).isZero();
+
+        disk.run(3000);
+        assertThat(out.taken).isEqualTo(ITEMS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void aTakeDoesNotTimeOutAtAnUnloadedHead(int timeoutMillis) {
+        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+        disk.fill();
+        Service out = disk.takeHead();
+        int head = out.taken.size();
+        out.poll(timeoutMillis);
+        disk.cluster.run(200);
+        assertThat(out.taken).hasSize(head);
+
+        disk.run(50);
+        assertThat(out.refusals()).isZero();
+        assertThat(out.taken).isEqualTo(ITEMS.subList(0, head + 1));
+    }
+}
