@@ -87,20 +87,3 @@ Each is a piece of its own.
 8. **The look.** As before, a low put flows only if no high put comes during its round, so short gaps in a far high stream go unused. A timed seed showed a low put that had timed out
    being tried for over 12 round trips. Its tries are now counted, and only the look would serve it.
 9. **A million random connectors** against the reference. That takes about ten core-hours.
-
-## The state of the patch
-
-This work is in attempts/loans.patch, and not in the engine yet. Apply it with `git apply`, which also removes this section, and then delete the file.
-
-| Check | Result |
-|---|---|
-| On the final code: the lints of `automaton`, `engine` and `sim`, engine seeds 200,000 to 204,999, and 292 scripted tests of negotiation | Pass. Two are skipped: a slow election, and a take behind its client's earlier one. |
-| Before the last fix, which is in `Scope`: all tests of `automaton`, `engine` and `sim.cluster`, with 250 timed seeds | Passed, apart from the seed that led to the fix. |
-| Before the last two fixes: 31 fault cases on negotiation | Passed |
-| Likewise: `CrashTest`, `InspectTest`, `WhyTest`, `BrokenLinksTest`, `ChangeUnderFaultsTest` and `MovingItemsTest` | Passed |
-| Likewise: timed seeds 1 to 1,200 | Two failed. One led to the fix for places, and one to leaving priorities out of the check of order. The range was not run again. |
-| The cases of `spec/loans.pml` | Three settings hold, and each of its 11 rules is needed. |
-| Planted bugs, by seeds alone | `never-watch`, `never-dismiss` and `keep-loan-of-lost-holder` were caught. `refuse-at-home` and `forget-revoked-ask` were not run. |
-| Not run | The other modules' tests, `ArchitectureTest`, `docs/check`, the other fault cases, and any benchmark of real servers on the final code. `StoredSamplesTest` did not finish in the time given. |
-
-Each larger range of seeds has found one more fault, so run tens of thousands first.

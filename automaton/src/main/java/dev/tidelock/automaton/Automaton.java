@@ -2,7 +2,6 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.model.Fragment;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * The symbolic constraint automaton of some fragments of one region. It holds no state of the connector, and finds
@@ -51,10 +50,10 @@ public interface Automaton {
     boolean lacksOnly(int end, int other, Patience patience);
 
     /**
-     * The other ends of a step through this one, supposing that those which are expected became ready. Empty if there is no
-     * such step. It may throw {@link Patience.RanOut}.
+     * Says that a {@linkplain Step#propose proposed} step will fire, before its uses are made visible. Those that it serves go to
+     * the back of their queues.
      */
-    List<Integer> partners(int end, IntPredicate expected, Patience patience);
+    void accept();
 
     /** Explains other ends. Any thread may do so at any time. */
     List<Obstacle> explain(int end, Ends seen, Patience patience);

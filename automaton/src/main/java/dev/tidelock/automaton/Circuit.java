@@ -39,7 +39,10 @@ final class Circuit {
     private final @Nullable Object[] behaviour;
 
     Circuit(List<Fragment> fragments) {
-        Wiring wiring = new Wiring(fragments);
+        this(new Wiring(fragments, false));
+    }
+
+    Circuit(Wiring wiring) {
         endList = wiring.ends;
         openCuts = wiring.openCuts;
         nodeNames = new ArrayList<>();
@@ -127,6 +130,11 @@ final class Circuit {
         return IntStream.range(0, ends)
                 .filter(end -> kind[end] == Kind.SINK && end(end).node() == End.NO_NODE)
                 .toArray();
+    }
+
+    /** Whether it is a cut wire of the first fragment that {@link Wiring} has kept. */
+    boolean isBorder(int atom) {
+        return Wiring.BORDER.equals(behaviour[atom]);
     }
 
     End end(int end) {

@@ -28,6 +28,11 @@ final class Effort {
         units = 0;
     }
 
+    /** Begins a call whose work adds to that of the last, so that many small ones can run out of one patience. */
+    void carryOn(Patience callers) {
+        patience = callers;
+    }
+
     /** Begins a call of which many may run side by side. It needs its {@link #endSearch}. */
     void beginSearch(Patience callers) {
         begin(callers);

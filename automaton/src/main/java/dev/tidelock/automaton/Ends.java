@@ -5,6 +5,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
 public interface Ends {
+    /** None is ready, and that is certain. */
+    Ends IDLE = new Ends() {
+        @Override
+        public boolean ready(int end) {
+            return false;
+        }
+
+        @Override
+        public boolean drops(int end) {
+            return true;
+        }
+
+        @Override
+        public boolean certain(int end) {
+            return true;
+        }
+
+        @Override
+        public long since(int end) {
+            return 0;
+        }
+
+        @Override
+        public @Nullable Value item(int end, int choice) {
+            return null;
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return null;
+        }
+    };
+
     /** Whether a step may use the end now: a source has an item, a sink has room or drops, a cell is not held. */
     boolean ready(int end);
 

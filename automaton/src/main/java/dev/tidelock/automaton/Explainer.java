@@ -3,7 +3,6 @@ package dev.tidelock.automaton;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,19 +67,6 @@ final class Explainer implements View {
         supposed.clear();
         supposed.add(other);
         return circuit.kind[other] != Kind.CELL && couldShareStep(end, other);
-    }
-
-    List<Integer> partners(int end, IntPredicate expected, Patience patience) {
-        effort.begin(patience);
-        supposed.clear();
-        IntStream.range(0, circuit.ends).filter(expected).forEach(supposed::add);
-        if (circuit.firstWire[end] == circuit.firstWire[end + 1] || !searchThrough(end)) {
-            return List.of();
-        }
-        return IntStream.range(0, circuit.ends)
-                .filter(other -> other != end && search.colouring.mode[other] != Colouring.IDLE)
-                .boxed()
-                .toList();
     }
 
     private List<Obstacle> obstacles(int end) {

@@ -7,7 +7,6 @@ import dev.tidelock.model.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each step afresh: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
@@ -28,6 +27,9 @@ final class SearchAutomaton implements Automaton {
     private final boolean hasRoutedRivals;
     /** Ends, then the routers that they affect, and the seed of the last step. */
     private final IntSet changed;
+
+    /** Pairs of an atom of the last step and its mode, until the step is accepted. */
+    private final IntList served = new IntList();
 
     // Null in regions that have no use for them, which most are.
     private final @Nullable Outlets outlets;
@@ -102,11 +104,6 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
-    public List<Integer> partners(int end, IntPredicate expected, Patience patience) {
-        return explainer().partners(end, expected, patience);
-    }
-
-    @Override
     public List<Obstacle> explain(int end, Ends others, Patience patience) {
         OversizeSteps passedOver = oversize;
         Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);
@@ -122,7 +119,7 @@ final class SearchAutomaton implements Automaton {
 
     private Sieves sieves() {
         if (sieves == null) {
-            sieves = new Sieves(circuit);
+            sieves = new Sieves(circuit, _ -> false);
         }
         return sieves;
     }
@@ -304,32 +301,45 @@ final class SearchAutomaton implements Automaton {
         }
     }
 
-    /** Sends to the back of their queues those that the step has served. */
     private void recordService(Step step) {
         markUsed(step);
         Colouring candidate = search.colouring;
+        served.clear();
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
-            if (atom == Circuit.NONE) {
-                continue;
+            if (atom != Circuit.NONE && circuit.kind[atom] != Kind.SINK) {
+                served.add(atom);
+                served.add(candidate.mode[atom]);
             }
+        }
+        search.reset();
+        if (!step.isProposal()) {
+            accept();
+        }
+    }
+
+    @Override
+    public void accept() {
+        for (int i = 0; i < served.size(); i += 2) {
+            int atom = served.get(i);
+            int mode = served.get(i + 1);
             switch (circuit.kind[atom]) {
                 case SOURCE, SPOUT -> ages.served(atom);
                 case RULES -> {
-                    preferences.firstRule()[atom] = candidate.mode[atom] + 1;
-                    if (circuit.rules(atom).rows[candidate.mode[atom]].originates) {
+                    preferences.firstRule()[atom] = mode + 1;
+                    if (circuit.rules(atom).rows[mode].originates) {
                         ages.served(atom);
                     }
                 }
                 case ROUTER -> {
                     if (outlets != null) {
-                        outlets.served(candidate.mode[atom], changed);
+                        outlets.served(mode, changed);
                     }
                 }
                 default -> {}
             }
         }
-        search.reset();
+        served.clear();
     }
 
     /** The ends that the present call reads. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,12 @@ final class Sieves {
     private static final int MOST_CHARACTERS = 16 << 10;
 
     private final Circuit circuit;
+    private final IntPredicate goal;
     private final Map<Integer, Optional<Sieve>> known = new HashMap<>(0);
 
-    Sieves(Circuit circuit) {
+    /** @param goal the atoms that end a way, besides high inputs, syncdrains and rules */
+    Sieves(Circuit circuit, IntPredicate goal) {
+        this.goal = goal;
         this.circuit = circuit;
     }
 
@@ -64,6 +68,9 @@ final class Sieves {
 
         private boolean enter(int wire) {
             int atom = circuit.atomOf[wire];
+            if (goal.test(atom)) {
+                return endWay();
+            }
             return switch (circuit.kind[atom]) {
                 case SYNC_DRAIN, RULES -> endWay();
                 case PRIORITY_MERGER -> wire == circuit.firstWire[atom] ? endWay() : leave(atom);

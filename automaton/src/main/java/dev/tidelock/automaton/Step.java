@@ -25,6 +25,7 @@ public final class Step {
     private final Map<Integer, Value> options = new HashMap<>(0);
     private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
     private boolean wantsOptions;
+    private boolean proposal;
     private @Nullable String refusal;
     private long mostGivenBytes = MOST_BYTES;
 
@@ -36,6 +37,15 @@ public final class Step {
     /** Has later searches find {@linkplain #optionalItem optional takes}, or not. */
     public void wantOptions(boolean wanted) {
         wantsOptions = wanted;
+    }
+
+    /** Has later searches only propose their steps, which cost nobody a turn unless they are {@linkplain Automaton#accept accepted}. */
+    public void propose(boolean proposes) {
+        proposal = proposes;
+    }
+
+    boolean isProposal() {
+        return proposal;
     }
 
     boolean wantsOptions() {
@@ -105,6 +115,20 @@ public final class Step {
     /** As {@link #choice}. */
     public int partnerChoice(int index) {
         return partnerChoices.get(index);
+    }
+
+    /** How many uses, reasons and partners it has. */
+    public int size() {
+        return uses + reasons.size() + partners.size();
+    }
+
+    /** The ends of its uses, then of its reasons, and then of its partners. */
+    public int involved(int index) {
+        if (index < uses) {
+            return ends[index];
+        }
+        int unused = index - uses;
+        return unused < reasons.size() ? reasons.get(unused) : partners.get(unused - reasons.size());
     }
 
     /** If not null, an expression failed on a put's item. That put is the only use, and is refused with this cause. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins fragments at their cut wires, and erases every sync whose two nodes can be made one. */
 final class Wiring {
+    static final Object BORDER = new Object();
+
     private static final List<String> VALUE = List.of(Expressions.ITEM);
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -35,7 +37,8 @@ final class Wiring {
 
     private final MergedNodes nodes;
 
-    Wiring(List<Fragment> fragments) {
+    /** @param keepsBorder whether the first fragment's cut wires stay, as syncs with the behaviour {@link #BORDER} */
+    Wiring(List<Fragment> fragments, boolean keepsBorder) {
         List<Atom> channels = new ArrayList<>();
         Map<Integer, Half> unmatched = new LinkedHashMap<>();
         for (Fragment fragment : fragments) {
@@ -51,7 +54,9 @@ final class Wiring {
                 if (other == null) {
                     unmatched.put(cut.wire(), new Half(cut, node));
                 } else {
-                    channels.add(cut.outgoing() ? sync(node, other.node()) : sync(other.node(), node));
+                    boolean border = keepsBorder
+                            && cut.neighbour() == fragments.getFirst().shard();
+                    channels.add(cut.outgoing() ? sync(node, other.node(), border) : sync(other.node(), node, border));
                 }
             }
         }
@@ -74,14 +79,16 @@ final class Wiring {
             Arrays.stream(atom.outputs()).forEach(nodes::addWriter);
         }
         for (Atom atom : channels) {
-            if (atom.kind() != Kind.SYNC || !nodes.eraseSync(atom.inputs()[0], atom.outputs()[0])) {
+            if (atom.kind() != Kind.SYNC
+                    || BORDER.equals(atom.behaviour())
+                    || !nodes.eraseSync(atom.inputs()[0], atom.outputs()[0])) {
                 atoms.add(atom);
             }
         }
     }
 
-    private static Atom sync(int from, int to) {
-        return new Atom(Kind.SYNC, new int[] {from}, new int[] {to}, null);
+    private static Atom sync(int from, int to, boolean border) {
+        return new Atom(Kind.SYNC, new int[] {from}, new int[] {to}, border ? BORDER : null);
     }
 
     private static Atom terminal(End end, int firstNode) {

@@ -126,7 +126,14 @@ class ArchitectureTest {
                 .as("what an engine can ask of its host")
                 .extracting(JavaMethod::getName)
                 .containsExactlyInAnyOrder(
-                        "nanos", "turnNanos", "runAside", "suspects", "acceptsRollback", "missesCopyOf", "chunks");
+                        "nanos",
+                        "turnNanos",
+                        "patienceNanos",
+                        "runAside",
+                        "suspects",
+                        "acceptsRollback",
+                        "missesCopyOf",
+                        "chunks");
     }
 
     private static boolean isOneOf(Pattern members, JavaAccess<?> access) {

@@ -88,13 +88,18 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
-    public boolean isBlocked() {
-        return super.isBlocked() || (twin != null && twin.reasons > 0);
+    public boolean isOutOfService() {
+        return super.isOutOfService() || (twin != null && twin.reasons > 0);
     }
 
     @Override
     public boolean isBlockedBriefly() {
-        return twin != null && twin.reasons > 0 && !twin.overdue && twin.region.id != region.id && !super.isBlocked();
+        return twin != null
+                && twin.reasons > 0
+                && !twin.overdue
+                && twin.region.id != region.id
+                && !broken
+                && !super.isOutOfService();
     }
 
     @Override

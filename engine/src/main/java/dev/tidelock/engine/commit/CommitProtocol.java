@@ -22,7 +22,7 @@ public final class CommitProtocol {
         this.region = region.id;
         this.relay = new Relay(region, topology);
         this.coordinator = new Coordinator(region, topology, relay);
-        this.participant = new Participant(region, relay);
+        this.participant = new Participant(region, topology, relay);
     }
 
     public void recover(Effect.Prepare prepare) {

@@ -8,7 +8,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.VoteTiming;
-import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -27,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Phase 2 at the highest fragment that a run involves. It sends each fragment its share, gathers their votes, and logs
@@ -74,6 +74,7 @@ public final class Coordinator {
     private final Chore watch;
     private final Runnable goOn;
     private boolean mayDecide;
+    private boolean retrying;
 
     /** It is spacing out its rounds, and so will probably send the next one within a few milliseconds. */
     private boolean pausing;
@@ -129,6 +130,27 @@ public final class Coordinator {
         return round;
     }
 
+    public boolean isUndecided(long round) {
+        return undecided.containsKey(round);
+    }
+
+    public boolean isIdle() {
+        return undecided.isEmpty() && fallen.isEmpty();
+    }
+
+    /** Whether every fragment has also saved the end of every round. */
+    public boolean isSettled() {
+        return isIdle() && decisions.areAcknowledged();
+    }
+
+    /** Whether a request has come against an absence on which a step relied, and the step is being tried again. */
+    public boolean isRetrying() {
+        retrying = retrying
+                && Stream.concat(undecided.values().stream(), fallen.values().stream())
+                        .anyMatch(round -> round.mayRelyOnAbsence);
+        return retrying;
+    }
+
     public boolean wantsOptions() {
         return looks.wantsOptions();
     }
@@ -147,7 +169,7 @@ public final class Coordinator {
             }
         }
         precedence.noteStep(round, holds);
-        round.add(holds, context.ticket());
+        round.add(holds);
         round.mayRelyOnAbsence |= mayRelyOnAbsence;
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
@@ -189,6 +211,9 @@ public final class Coordinator {
                 fallen.remove(id.number());
             }
         }
+        if (isSettled()) {
+            topology.noteSettled();
+        }
     }
 
     /** A participant in doubt asks what became of a round. */
@@ -211,16 +236,6 @@ public final class Coordinator {
     void recover(Effect.Commit commit) {
         context.count(Counter.RECOVERED_COMMITS);
         decisions.keep(commit);
-    }
-
-    /** Has a fragment that has never voted do so on a round that does not exist, to learn how long its votes take. */
-    public void time(Piece piece) {
-        if (!piece.isOwn() && piece.votes.isUnknown()) {
-            RoundId id = context.newRound(region.id, region.part.self);
-            piece.votes.missed(id.number(), context.nowNanos);
-            relay.forward(Wire.notice(Messages.Notice.Kind.LOOK, id, piece.route, Round.WHOLE)
-                    .build());
-        }
     }
 
     public void lose(Piece piece) {
@@ -247,9 +262,10 @@ public final class Coordinator {
         }
         mayDecide = false;
         List<Round> rivals = new ArrayList<>(0);
+        Map<LiveEnd, Integer> owedPlaces = new HashMap<>(0);
         for (Iterator<Round> rounds = undecided.values().iterator(); rounds.hasNext(); ) {
             Round round = rounds.next();
-            if (!round.open && isReady(round)) {
+            if (!round.open && isReady(round, owedPlaces)) {
                 if (round.prefix > 0 && context.journal.isFull()) {
                     reconsider();
                     return;
@@ -260,6 +276,9 @@ public final class Coordinator {
                     rounds.remove();
                     decide(List.of(round));
                 }
+            }
+            if (!round.decided && !round.open && round.yetToVote.isEmpty()) {
+                round.expectedRoom.forEach((sink, places) -> owedPlaces.merge(sink, places, Integer::sum));
             }
         }
         List<Round> due = rivals.isEmpty() ? rivals : precedence.dueAmong(rivals);
@@ -287,8 +306,8 @@ public final class Coordinator {
         return round;
     }
 
-    private boolean isReady(Round round) {
-        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom();
+    private boolean isReady(Round round, Map<LiveEnd, Integer> owedPlaces) {
+        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom(owedPlaces);
         for (Round predecessor : round.predecessors) {
             ready &= predecessor.decided;
             if (predecessor.decided && predecessor.isCutShort() && round.prefix > 0) {
@@ -311,6 +330,17 @@ public final class Coordinator {
 
     private void retire(Round round) {
         round.decided = true;
+        if (round.mayRelyOnAbsence && round.predecessors.stream().noneMatch(Round::isCutShort)) {
+            retrying = round.prefix == 0;
+            if (round.isCutShort()) {
+                topology.noteSpoilt(round.holds.stream()
+                        .filter(hold -> hold.step() >= round.prefix)
+                        .toList());
+            }
+        }
+        if (!round.reservesRoom) {
+            round.countUnreserved(-1);
+        }
         round.predecessors.clear();
         for (Piece piece : round.yetToVote) {
             piece.votes.missed(round.id.number(), round.askedNanos);
@@ -386,13 +416,12 @@ public final class Coordinator {
     }
 
     private void fall(Round round) {
-        List<LiveEnd> ends = round.holds.stream().map(Hold::end).toList();
+
         round.holds.removeIf(hold -> hold.role() == Hold.Role.ROOM);
         round.holds.forEach(hold -> hold.end().broken = true);
         releaseFallen(round, region.own);
         if (!round.shares.isEmpty()) {
             fallen.put(round.id.number(), round);
-            topology.noteShortRound(ends);
         }
     }
 
@@ -479,6 +508,7 @@ public final class Coordinator {
                 round.overdue = true;
                 round.yetToVote.forEach(piece -> piece.votes.roundOverdue());
                 releaseRoom(round);
+                round.countUnreserved(1);
             }
         }
         for (Round round : List.copyOf(fallen.values())) {

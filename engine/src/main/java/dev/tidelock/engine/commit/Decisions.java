@@ -73,6 +73,10 @@ final class Decisions {
         repeat.schedule();
     }
 
+    boolean areAcknowledged() {
+        return kept.isEmpty();
+    }
+
     void acknowledge(RoundId round, int shard) {
         Kept entry = kept.get(round);
         if (entry != null && entry.routes.remove(shard) != null && entry.routes.isEmpty()) {

@@ -37,7 +37,7 @@ final class FarTakes {
             Hold hold = holds.get(place);
             Lane lane = hold.lane();
             uses.set(place, hold.role() == Hold.Role.USE);
-            // The mirror of a lossy sink has no lanes.
+            // The mirror of a lossy sink has only the takes that are closing.
             if (hold.optional() && lane != null && !hold.end().definition.lossy()) {
                 described.addTakesBuilder().setHold(place).setLane(lane.id).setIndex(hold.index());
             }

@@ -3,7 +3,6 @@ package dev.tidelock.engine.commit;
 import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
-import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
@@ -21,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 /** Checks what one round needs of this fragment against its real state. Safety rests on this, never on offers. */
 final class Needs {
     private final Region region;
+    private final Topology topology;
     private final RoundId round;
     private final Chain chain;
     private final List<Messages.Item> items;
     private final @Nullable Value[] values;
     private final Map<OwnEnd, Sieve> sieves = new HashMap<>(0);
 
-    Needs(Region region, RoundId round, List<Messages.Item> items) {
+    Needs(Region region, Topology topology, RoundId round, List<Messages.Item> items) {
+        this.topology = topology;
         this.region = region;
         this.round = round;
         this.chain = Chain.of(round);
@@ -39,12 +40,10 @@ final class Needs {
     @Nullable
     Hold meet(Messages.Need need) {
         OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
-        Hold hold = end.admits(chain) && followsLastHolder(end, need) ? hold(end, need) : null;
-        Overdue overdue = hold == null ? null : overdueIn(hold, need);
-        if (overdue != null) {
-            overdue.endStay();
-            hold = null;
-        }
+        Hold hold = end.admits(chain) && !topology.isRevoked(end, round.shard()) && followsLastHolder(end, need)
+                ? hold(end, need)
+                : null;
+
         if (hold == null) {
             end.needRefused();
             end.contentUnreported = true;
@@ -56,13 +55,6 @@ final class Needs {
     /** The coordinator must know whom the round follows, or it would not void it if that one fails. */
     private boolean followsLastHolder(OwnEnd end, Messages.Need need) {
         return !end.isHeld() || end.lastRound == round.number() || end.lastRound == need.getAfter();
-    }
-
-    /** The share's time on its way is not known, so its partners are taken to have come that much later. */
-    private @Nullable Overdue overdueIn(Hold hold, Messages.Need need) {
-        return hold.lane() == null || !need.hasPartnersWaitedNanos()
-                ? null
-                : hold.end().overdueFor(hold.lane(), region.context.ticket() - need.getPartnersWaitedNanos());
     }
 
     private @Nullable Hold hold(OwnEnd end, Messages.Need need) {

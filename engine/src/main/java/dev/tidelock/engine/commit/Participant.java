@@ -74,6 +74,7 @@ final class Participant {
 
     private final Region region;
     private final Context context;
+    private final Topology topology;
     private final Relay relay;
     private final Map<RoundId, Prepared> inDoubt = new LinkedHashMap<>();
 
@@ -84,7 +85,8 @@ final class Participant {
     private final Chore askNow;
     private int waitingForPredecessors;
 
-    Participant(Region region, Relay relay) {
+    Participant(Region region, Topology topology, Relay relay) {
+        this.topology = topology;
         this.relay = relay;
         this.region = region;
         this.context = region.context;
@@ -112,7 +114,7 @@ final class Participant {
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
-                : holdLongestPrefix(share, new Needs(region, round, items), needs);
+                : holdLongestPrefix(share, new Needs(region, topology, round, items), needs);
         if (share.holds.isEmpty()) {
             vote(share, prefix, 0, votesLast);
             return;

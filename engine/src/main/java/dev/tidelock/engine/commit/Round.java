@@ -4,7 +4,6 @@ import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
-import dev.tidelock.engine.end.Partners;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
@@ -120,9 +119,14 @@ public final class Round {
                 && ownBytes < MOST_OWN_BYTES;
     }
 
-    /** Whether it should wait for places that it counted on. */
-    boolean lacksRoom() {
-        return expectedRoom.entrySet().stream().anyMatch(need -> need.getKey().free < need.getValue());
+    /**
+     * Whether it should wait for places that it counted on.
+     *
+     * @param owed the places that earlier undecided rounds need. Smaller rounds behind those must not take them one by one.
+     */
+    boolean lacksRoom(Map<LiveEnd, Integer> owed) {
+        return expectedRoom.entrySet().stream()
+                .anyMatch(need -> need.getKey().free < need.getValue() + owed.getOrDefault(need.getKey(), 0));
     }
 
     /** Of the values for other shards' ends and for this one's. */
@@ -139,6 +143,14 @@ public final class Round {
             past++;
         }
         return holds.subList(committedHolds, past);
+    }
+
+    void countUnreserved(int change) {
+        sinks.forEach(sink -> sink.unreserved += change);
+    }
+
+    public long number() {
+        return id.number();
     }
 
     boolean isCutShort() {
@@ -177,27 +189,17 @@ public final class Round {
     }
 
     /** A step is judged on the state before it, and may both use an end and rely on it. */
-    void add(List<Hold> step, long nowTicket) {
-        Partners partners = new Partners();
-        for (Hold hold : step) {
-            if (hold.role() != Hold.Role.REASON) {
-                partners.add(
-                        hold.end(), hold.role() == Hold.Role.ROOM ? hold.end().first() : hold.lane(), hold.optional());
-            }
-        }
-        step.forEach(hold -> add(hold, partners.since(hold.end()), nowTicket));
+    void add(List<Hold> step) {
+        step.forEach(this::add);
         step.forEach(hold -> hold.end().acquire(hold, Chain.of(id), id.number()));
     }
 
-    private void add(Hold hold, long partnersTicket, long nowTicket) {
+    private void add(Hold hold) {
         LiveEnd end = hold.end();
         if (!end.piece.isOwn()) {
-            Messages.Need.Builder need = need(hold);
-            if (partnersTicket != Partners.ALWAYS && mayTimeOut(hold)) {
-                need.setPartnersWaitedNanos(Math.max(0, nowTicket - partnersTicket));
-            }
+
             shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
-                    .addNeeds(need);
+                    .addNeeds(need(hold));
         } else if (!end.kind().source()) {
             countOwn(hold.value());
         }
@@ -226,14 +228,6 @@ public final class Round {
         shares.values().forEach(Messages.Needs.Builder::clear);
         cargo.clear();
         return prepare.setRound(Wire.round(id)).build();
-    }
-
-    /** Behind a lossy, the take is chosen at its own fragment. */
-    private static boolean mayTimeOut(Hold hold) {
-        Lane lane = hold.lane();
-        return hold.end().kind().port()
-                && (hold.role() == Hold.Role.USE || hold.optional())
-                && (lane == null || lane.nanosLeft() != Long.MAX_VALUE);
     }
 
     private Messages.Need.Builder need(Hold hold) {

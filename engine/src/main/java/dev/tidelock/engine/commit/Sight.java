@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Sifting;
-import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
@@ -26,10 +25,10 @@ final class Sight {
     /** The outcome of looking again. The round's steps before {@code prefix} still stand. */
     record Finding(int prefix, Messages.Look look) {}
 
-    private record State(int stirs, int lastingStirs, int advances, long digest) {
+    private record State(int stirs, int advances, long digest) {
         static State of(LiveEnd end) {
             History history = end.history;
-            return new State(history.stirs, history.stirs - history.fleetingStirs, history.advances, end.digest());
+            return new State(history.stirs, history.advances, end.digest());
         }
     }
 
@@ -99,7 +98,7 @@ final class Sight {
             boolean same = state.stirs == then.stirs
                     || (sieve != null && Rivals.of(end, sieve).equals(rivals.get(end)));
             if (end.isKnown() && (same || isBack(hold, then, state))) {
-                stirred |= !same && state.lastingStirs != then.lastingStirs;
+                stirred |= !same;
             } else if (mayBind && canBind(hold)) {
                 Hold use = end.sink(hold.step(), hold.stepId(), hold.value());
                 end.acquire(use, Chain.of(round), round.number());
@@ -110,9 +109,7 @@ final class Sight {
                 prefix = hold.step();
             }
         }
-        if (stirred) {
-            states.keySet().forEach(end -> ((PortEnd) end).linger());
-        }
+
         return new Finding(
                 prefix, remember().setBound(bound).setStirred(stirred).build());
     }

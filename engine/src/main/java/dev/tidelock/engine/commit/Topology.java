@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import java.util.List;
@@ -14,6 +15,12 @@ public interface Topology {
     /** Shards from the root of the region's tree to this one. */
     List<Integer> path();
 
-    /** A participant could not do all that it had offered, for steps at these ends. */
-    void noteShortRound(List<LiveEnd> ends);
+    /** The coordinator's last round has been acknowledged. */
+    void noteSettled();
+
+    /** A round that relied on absences has fallen short, and not through one before it. These holds came to nothing. */
+    void noteSpoilt(List<Hold> holds);
+
+    /** Whether one of this fragment's ends has been lent to a higher fragment than that coordinator. */
+    boolean isRevoked(LiveEnd end, int coordinator);
 }

@@ -18,8 +18,8 @@ public final class CellEnd extends OwnEnd {
     }
 
     @Override
-    public boolean isBlocked() {
-        return super.isBlocked() || isOverLimit();
+    public boolean isOutOfService() {
+        return super.isOutOfService() || isOverLimit();
     }
 
     @Override

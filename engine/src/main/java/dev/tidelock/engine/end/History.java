@@ -8,9 +8,6 @@ public final class History {
     /** How often a lane's first free position has come or gone other than by a step. */
     public int stirs;
 
-    /** Those of the stirs that came of requests which did not wait, since their timeout was 0. */
-    public int fleetingStirs;
-
     /** How many positions steps have used or held. */
     public int advances;
 
@@ -19,12 +16,6 @@ public final class History {
 
     private int datedChanges = -1;
     private long datedTicket;
-
-    public void stirFleetingly(Runnable change) {
-        int before = stirs;
-        change.run();
-        fleetingStirs += stirs - before;
-    }
 
     /** A time since which the end has been as it is. */
     public long unchangedSince(long nowTicket) {

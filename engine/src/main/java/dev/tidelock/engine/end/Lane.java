@@ -41,6 +41,7 @@ public abstract class Lane {
     public long offered = Long.MIN_VALUE;
     public boolean unreported;
     public boolean ageUnreported;
+    public boolean offeredClosing;
 
     protected Lane(LiveEnd end, int id) {
         this.end = end;
@@ -54,9 +55,21 @@ public abstract class Lane {
     /** A source's item, from the position up to the limit. */
     public abstract Value item(long index);
 
-    /** How long its first free position will go on waiting. */
-    public long nanosLeft() {
-        return Long.MAX_VALUE;
+    /** The requests below this index have timed out. They are <i>closing</i>: they wait on until their holder dismisses them. */
+    public long closingLimit() {
+        return position();
+    }
+
+    public boolean isClosing() {
+        return closingLimit() > position();
+    }
+
+    /** No step will serve the closing requests below that index, so they are to be refused. */
+    public void dismiss(long limit) {}
+
+    /** For a mirror: the limit of the last verdict on it that still stands. */
+    public long dismissedLimit() {
+        return Long.MIN_VALUE;
     }
 
     public boolean isFree() {
@@ -79,14 +92,6 @@ public abstract class Lane {
             datedTicket = nowTicket;
         }
         return datedTicket;
-    }
-
-    /** The ticket since which it has not been served, if a round holds it or it is free. */
-    public long waitingSince() {
-        if (isHeld() && position() == positionBeforeHolds) {
-            return sinceBeforeHolds;
-        }
-        return isFree() ? since : Long.MAX_VALUE;
     }
 
     /** To be called after the position or the limit has moved. */
@@ -125,11 +130,9 @@ public abstract class Lane {
         }
     }
 
-    /** It goes behind the others, though it has not been served. */
-    protected void giveWay() {
+    protected void goToBack() {
         end.unlist(this);
         end.list(this);
-        end.changed();
     }
 
     /** A step uses {@code index}, and the lane goes behind the others. */

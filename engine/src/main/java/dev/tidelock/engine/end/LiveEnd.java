@@ -30,8 +30,13 @@ public abstract class LiveEnd {
     /** Its number in the region's automaton, or -1 if that has not been built over it. */
     public int viewIndex = -1;
 
-    /** A higher fragment has reserved it, so no step that is planned here may use it or rely on it. */
-    public boolean leftToParent;
+    /** The fragment that its home names as the holder. */
+    public int holder;
+
+    /** Counts the home's changes of holder. */
+    public int loan;
+
+    public Custody custody = Custody.HERE;
 
     /** When this leader last put it in a step. A lossy sink that always accepts has waited since then. */
     public long servedTicket;
@@ -41,10 +46,17 @@ public abstract class LiveEnd {
 
     public int reserved;
 
+    /** Undecided rounds that will take room here, though they have given up their reservations. */
+    public int unreserved;
+
     public final History history = new History();
+    public final Usage usage;
 
     public int uses;
     public int reasons;
+
+    /** How many holds that were reasons have let go. */
+    public int pastReasons;
 
     /** Rounds that have relied on the end with hardly a break. Only a buffer starts it afresh. */
     public int reasonRounds;
@@ -67,6 +79,7 @@ public abstract class LiveEnd {
     public boolean offeredWanted;
     public boolean releaseIsAwaited;
     public boolean contentUnreported;
+    public boolean loanUnreported;
 
     public @Nullable Chain reportedOwner;
 
@@ -85,6 +98,8 @@ public abstract class LiveEnd {
         this.region = region;
         this.piece = piece;
         this.index = index;
+        this.holder = piece.shard();
+        this.usage = new Usage(region.context.ticket());
     }
 
     public abstract Collection<? extends Lane> lanes();
@@ -95,25 +110,16 @@ public abstract class LiveEnd {
     public abstract @Nullable Value settledContent();
 
     /** Whether no step may use the end, for a cause other than its lanes and its owner. */
-    public abstract boolean isBlocked();
+    public boolean isBlocked() {
+        return broken || isOutOfService();
+    }
+
+    /** Whether it would be blocked even if the rounds that hold it had let go. */
+    public abstract boolean isOutOfService();
 
     /** Whether it is blocked only until some rounds of another region end, which a share may wait for. */
     public boolean isBlockedBriefly() {
         return false;
-    }
-
-    /** Whether a request here may have outstayed its timeout. */
-    public boolean hasOverdue() {
-        return false;
-    }
-
-    /**
-     * A request that a step might use, though its timeout had passed when the step's last partner came.
-     *
-     * @param lane the one that the step uses, or null for any
-     */
-    public @Nullable Overdue overdueFor(@Nullable Lane lane, long partnersTicket) {
-        return null;
     }
 
     /** Whether the end's state may serve as a reason for whichever chain is admitted. */
@@ -194,8 +200,13 @@ public abstract class LiveEnd {
         return 0;
     }
 
-    public boolean isReadyFor(Chain chain) {
-        return (free + expectedRoom() > reserved || definition.lossy() || kind() == End.Kind.CELL) && admits(chain);
+    /** Whether it has an item or room for one more step, or needs none. */
+    public boolean hasSupply() {
+        return free + expectedRoom() > reserved || isAlwaysSupplied();
+    }
+
+    public boolean isAlwaysSupplied() {
+        return definition.lossy() || kind() == End.Kind.CELL;
     }
 
     /** Sums up all that the automaton can read here, so that a fragment can check a reason that was read in a mirror. */
@@ -247,7 +258,10 @@ public abstract class LiveEnd {
     public void release(Hold hold, boolean happened) {
         switch (hold.role()) {
             case USE -> uses--;
-            case REASON -> reasons--;
+            case REASON -> {
+                reasons--;
+                pastReasons++;
+            }
             case ROOM -> reserved--;
         }
         if (sifting != null && reasons == 0) {
@@ -303,6 +317,7 @@ public abstract class LiveEnd {
         chosen = null;
         lane.since = since;
         lane.freeSince = Math.min(lane.freeSince, since);
+
         boolean oldest = first != null && first.since > since;
         lane.next = oldest ? first : null;
         lane.previous = oldest ? null : last;

@@ -48,8 +48,8 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     @Override
-    public boolean isBlocked() {
-        return broken || !region.part.isRunning() || (definition.lossy() && first() == null && !isKnown());
+    public boolean isOutOfService() {
+        return !region.part.isRunning() || (definition.lossy() && first() == null && !isKnown());
     }
 
     @Override

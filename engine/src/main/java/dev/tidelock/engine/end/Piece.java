@@ -14,9 +14,6 @@ public final class Piece {
     /** Shards from the leader that sees it to the fragment, both included. */
     public final List<Integer> route;
 
-    /** If the route is a shortcut, the mirror of the same fragment that a child offers. */
-    public @Nullable Piece throughChild;
-
     public final List<LiveEnd> ends = new ArrayList<>();
 
     /** Whether the parent has been sent its sketch. */
@@ -38,11 +35,6 @@ public final class Piece {
 
     public boolean isOwn() {
         return route.size() == 1;
-    }
-
-    /** The child behind which it lies in the tree, or its shard if it is the leader's own. */
-    public int branch() {
-        return throughChild != null ? throughChild.branch() : route.get(isOwn() ? 0 : 1);
     }
 
     public ByteString sketch() {

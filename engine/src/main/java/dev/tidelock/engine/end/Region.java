@@ -61,11 +61,14 @@ public abstract class Region {
     /** Whether steps with other shards' ends are planned here. */
     public abstract boolean coordinatesOthers();
 
-    /** Whether the lane's first request has a step here, which waits until a new leader has heard of any older rivals. */
-    public abstract boolean awaitsIntroductions(Lane lane);
+    /**
+     * The lane's first request has timed out. Returns whether it must wait to be {@linkplain Lane#dismiss dismissed}, since a step
+     * may yet serve it.
+     */
+    public abstract boolean awaitsVerdict(Lane lane);
 
-    /** The lane's first request is about to be refused for its timeout. Returns whether a step has served it instead. */
-    public abstract boolean lastCall(Lane lane);
+    /** Whether that fragment is this one, or above or below it in the tree. */
+    public abstract boolean reaches(int shard);
 
     /** Whether the port lacks only an end here that is {@linkplain LiveEnd#isBlockedBriefly about to be free}, and is then kept so. */
     public abstract boolean awaitsBuffer(LiveEnd port);

@@ -28,7 +28,7 @@ public final class Sifting {
     /** The fingerprints of waiting items that have not passed. */
     private Set<Long> harmless = new HashSet<>(0);
 
-    Sifting(LiveEnd port, Sieve sieve) {
+    public Sifting(LiveEnd port, Sieve sieve) {
         this.port = port;
         this.sieve = sieve;
     }

@@ -20,11 +20,6 @@ public final class VoteTiming {
     /** The slowest vote stays recent for so many times its length, so quick ones cannot starve a slow kind of step. */
     private static final int RECENT_VOTES = 12;
 
-    private static final long SHORTEST_CLAIM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-    /** For the claim to take effect, for a round that began before that to fail and let go, and for the next. */
-    private static final int CLAIM_VOTES = 4;
-
     private static final int AVERAGED_VOTES = 8;
 
     private long usualNanos = FIRST_GUESS_NANOS;
@@ -33,6 +28,9 @@ public final class VoteTiming {
 
     /** What the route takes, which is never forgotten. 0 before the first vote. */
     private long quickestNanos;
+
+    /** A round trip, which stands in for the time of a vote until there is one. */
+    private long routeNanos;
 
     private long slowestNanos;
     private long slowestAtNanos;
@@ -55,11 +53,6 @@ public final class VoteTiming {
         return nowNanos - slowestAtNanos > RECENT_VOTES * slowestNanos ? 0 : slowestNanos;
     }
 
-    /** How long a claim lasts: enough for the rounds below to end, and for one that involves the slowest. */
-    public static long claimNanos(Collection<Piece> pieces) {
-        return SHORTEST_CLAIM_NANOS + CLAIM_VOTES * usualNanos(pieces);
-    }
-
     /** For a round that involves them all. */
     public static long usualNanos(Collection<Piece> pieces) {
         return pieces.stream().mapToLong(piece -> piece.votes.usualNanos).max().orElse(0);
@@ -71,11 +64,6 @@ public final class VoteTiming {
         usualNanos += (tookNanos - usualNanos) / averagedVotes;
         quickestNanos = quickestNanos == 0 ? tookNanos : Math.min(quickestNanos, tookNanos);
         noteSlowest(tookNanos, nowNanos);
-    }
-
-    /** Whether it has never voted, and owes no vote that would show how long one takes. */
-    public boolean isUnknown() {
-        return averagedVotes == 0 && missedRound == 0;
     }
 
     /** A round has been decided without the fragment's vote. */
@@ -105,6 +93,14 @@ public final class VoteTiming {
         }
     }
 
+    public boolean hasVoted() {
+        return averagedVotes > 0;
+    }
+
+    public void echoed(long tookNanos) {
+        routeNanos = tookNanos;
+    }
+
     public long usualNanos() {
         return usualNanos;
     }
@@ -115,7 +111,7 @@ public final class VoteTiming {
 
     /** How long a vote may take without being late. */
     public long lateNanos() {
-        return averagedVotes > 0 ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS;
+        return averagedVotes > 0 ? PATIENCE_NANOS + 2 * usualNanos : FIRST_PATIENCE_NANOS + 2 * routeNanos;
     }
 
     /** Whether the fragment owes a vote on an overdue round. It is left out of new steps meanwhile. */

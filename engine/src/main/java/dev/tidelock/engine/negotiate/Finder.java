@@ -46,6 +46,9 @@ final class Finder {
     /** A search aside has left a step that has yet to be checked. */
     private boolean unchecked;
 
+    /** A search aside has found no step, nothing has changed since, and the planner has yet to hear of that. */
+    private boolean foundNone;
+
     Finder(Region region, View view) {
         this.region = region;
         this.view = view;
@@ -81,10 +84,17 @@ final class Finder {
             region.context.count(Counter.OUTDATED_SEARCHES);
         }
         snapshot = null;
+        if (foundNone) {
+            foundNone = false;
+            if (region.part.budget.stepBytes() <= searchedWithinBytes) {
+                return false;
+            }
+        }
         if (allowance.renew(view).covers(0) && !slow) {
             try {
                 step.limit(region.part.budget.stepBytes());
                 step.wantOptions(withOptions);
+                step.propose(true);
                 boolean found = view.automaton.next(step, allowance);
                 place.leave();
                 return found;
@@ -95,6 +105,7 @@ final class Finder {
         // The last step's values must not stay alive while the region waits behind many others.
         step = new Step();
         step.wantOptions(withOptions);
+        step.propose(region.coordinatesOthers());
         if (place.enter()) {
             searchAside();
         }
@@ -107,6 +118,10 @@ final class Finder {
         return snapshot == null || !view.end(end).kind().source()
                 ? view.end(end).choice(choice)
                 : snapshot.lane(end, choice);
+    }
+
+    void noteNews() {
+        foundNone = false;
     }
 
     void cancel() {
@@ -149,9 +164,8 @@ final class Finder {
         } else {
             place.leave();
         }
-        if (woken || unchecked || found == null || region.part.budget.stepBytes() > searchedWithinBytes) {
-            region.schedule();
-        }
+        foundNone = !woken && !unchecked && found != null;
+        region.schedule();
     }
 
     private boolean holdsMuch() {

@@ -2,17 +2,13 @@ package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chain;
-import dev.tidelock.engine.turn.Chore;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a fragment that has just begun to run, after a failover, a move or a change, from passing older requests of which it
- * has yet to hear. It offers nothing until the fragments below it have offered. It plans nothing until an echo of its offer
- * has come back from the root, behind the reservations and shares that the offer has led to.
+ * has yet to hear. It offers and plans nothing until it knows its place in the tree, and the fragments below it have offered. Its ends then
+ * begin as a loan to the root.
  */
 final class Introductions {
     /** A neighbour that has not answered by then is taken to be down. It has as long as for its first vote. */
@@ -29,34 +25,21 @@ final class Introductions {
     private enum Phase {
         UNBEGUN,
         LISTENING,
-        ASKING,
+
         OVER
     }
 
     private final Negotiation negotiation;
     private final Region region;
-    private final Chore passOn;
-    private final List<Messages.Echo> echoes = new ArrayList<>(0);
     private Phase phase;
     private long beganNanos;
     private long allowedNanos;
-    private List<Integer> askedPath = List.of();
-    private boolean answered;
 
     Introductions(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
-        this.passOn = new Chore(region.context.reporting::add, this::passOn);
+
         this.phase = negotiation.tree.neighbours().isEmpty() ? Phase.OVER : Phase.UNBEGUN;
-    }
-
-    boolean allowOffers() {
-        return phase == Phase.ASKING || phase == Phase.OVER;
-    }
-
-    /** A parent that is not the root could give them to a younger request before the root has reserved them. */
-    boolean hideEnds() {
-        return !areOver() && negotiation.path().size() > 2;
     }
 
     boolean areOver() {
@@ -78,24 +61,9 @@ final class Introductions {
         long ageNanos = region.context.nowNanos - beganNanos;
         boolean late = ageNanos >= allowedNanos;
         if (phase == Phase.LISTENING && (late || hasHeardAll(ageNanos))) {
-            phase = Phase.ASKING;
+            phase = Phase.OVER;
+            negotiation.lender.lendAllToRoot();
             negotiation.offers.reportPieces();
-        }
-        if (phase == Phase.ASKING) {
-            if (late || answered || negotiation.tree.parent() == Tree.NO_PARENT) {
-                phase = Phase.OVER;
-                negotiation.offers.reportBlockedEnds();
-            } else if (!askedPath.equals(negotiation.path())) {
-                askedPath = negotiation.path();
-                echoes.add(Messages.Echo.getDefaultInstance());
-            }
-        }
-    }
-
-    /** To be called after steps are planned, so that the echoes follow their shares. */
-    void passOnEchoes() {
-        if (!echoes.isEmpty() && allowOffers()) {
-            passOn.schedule();
         }
     }
 
@@ -104,15 +72,6 @@ final class Introductions {
         if (!areOver()) {
             region.schedule();
         }
-    }
-
-    void receive(Messages.Echo echo) {
-        if (echo.getBack() && echo.getWayBackCount() == 0) {
-            answered = true;
-        } else if (!echo.getWayBackList().contains(region.own.shard())) {
-            echoes.add(echo);
-        }
-        region.schedule();
     }
 
     private long allowedNanos() {
@@ -142,25 +101,5 @@ final class Introductions {
     private boolean isHeldForPredecessor(LiveEnd end) {
         Chain owner = end.knownOwner();
         return owner != null && owner.shard() == region.part.self.shard() && !owner.equals(region.part.self);
-    }
-
-    private void passOn() {
-        negotiation.reservations.review();
-        int parent = negotiation.tree.parent();
-        for (Messages.Echo echo : echoes) {
-            List<Integer> way = echo.getWayBackList();
-            if (!echo.getBack() && parent != Tree.NO_PARENT) {
-                send(parent, echo.toBuilder().addWayBack(region.own.shard()));
-            } else if (!way.isEmpty()) {
-                send(
-                        way.getLast(),
-                        Messages.Echo.newBuilder().setBack(true).addAllWayBack(way.subList(0, way.size() - 1)));
-            }
-        }
-        echoes.clear();
-    }
-
-    private void send(int neighbour, Messages.Echo.Builder echo) {
-        region.send(neighbour, Messages.Message.newBuilder().setEcho(echo));
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import com.google.common.math.LongMath;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -10,12 +9,10 @@ import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Ring;
 import dev.tidelock.engine.turn.Chain;
-import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,34 +32,34 @@ final class MirrorEnd extends LiveEnd {
      */
     private boolean heldFromBefore = true;
 
-    /** The ends of its step, which a child will find when it hears what came here by a shortcut. Mostly there is none. */
-    private List<MirrorEnd> leftWith = List.of();
+    // Kept by the borrower.
+    Messages.Loans.Want want = Messages.Loans.Want.NOTHING;
+    int returnedLoan;
 
-    /** A coordinator that the shortcut leaves out has a round for it. One from here could get there first, every time. */
-    private @Nullable Chain ownerBetween;
-
-    /** The mirror by a shortcut that waits for this one to catch up. */
-    private @Nullable MirrorEnd awaitedBy;
-
-    /** When a lower coordinator last used the end, on the clock of {@code Context.ticket}. */
-    long busyTicket;
-
-    /** When a request, item or place of any lane was last heard to have gone, other than by its timeout. */
-    long movedTicket;
+    /** The last round with a step at this end that no lower fragment could have decided. */
+    long ownRound;
 
     MirrorEnd(End definition, Region region, Piece piece, int index) {
         super(definition, region, piece, index);
     }
 
-    void update(Messages.EndOffer offer) {
-        takeBack();
+    /** Returns whether there is news of its loan. */
+    boolean update(Messages.EndOffer offer) {
+        boolean loanChanged = loan != offer.getLoan();
+        if (loanChanged && offer.getHolder() == region.own.shard()) {
+
+            want = Messages.Loans.Want.NOTHING;
+        }
+        holder = offer.getHolder();
+        loan = offer.getLoan();
+
+        loanUnreported |= loanChanged;
         blocked = offer.getBlocked();
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
         offeredOwner = ownerIn(offer);
-        heldFromBefore &= offeredOwner != null;
-        noteBusy(offer);
+        heldFromBefore &= region.part.self.equals(offeredOwner);
         if (offer.getContentChanged()) {
             content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
             contentUnreported = true;
@@ -76,79 +73,20 @@ final class MirrorEnd extends LiveEnd {
             }
         }
         changed();
+        return loanChanged;
     }
 
-    /** Takes from the child's offer of the same end what the fragments that the shortcut leaves out have done with it. */
-    void hearFromChild(Messages.EndOffer offer, List<Integer> route) {
-        noteBusy(offer);
-        boolean between = route.contains(offer.getOwnerShard()) && !piece.route.contains(offer.getOwnerShard());
-        ownerBetween = between ? ownerIn(offer) : null;
-        changed();
+    boolean isWatched() {
+        return want == Messages.Loans.Want.WATCH || want == Messages.Loans.Want.WATCH_SIEVED;
     }
 
-    void forgetChild() {
-        ownerBetween = null;
-        takeBack();
-    }
-
-    private void noteBusy(Messages.EndOffer offer) {
-        if (offer.getBusy()) {
-            busy = true;
-            busyTicket = region.context.ticket();
-        }
+    void noteBusy() {
+        busy = true;
+        usage.note(region.context.ticket());
     }
 
     private static @Nullable Chain ownerIn(Messages.EndOffer offer) {
         return offer.getOwnerTerm() == 0 ? null : new Chain(offer.getOwnerShard(), offer.getOwnerTerm());
-    }
-
-    /**
-     * Whether the child has yet to see the end as it is here, or has made use of it. If so, the child's next news of it
-     * takes back what is {@linkplain #leaveToChild left}.
-     *
-     * @param lane the one whose first free position is in question, or null for the end as a whole
-     */
-    boolean awaitsChild(@Nullable Lane lane) {
-        if (piece.throughChild == null) {
-            return false;
-        }
-        MirrorEnd seen = (MirrorEnd) piece.throughChild.ends.get(index);
-        if (!seen.blocked && seen.offeredOwner == null && seen.agreesWith(this, lane)) {
-            return false;
-        }
-        seen.awaitedBy = this;
-        return true;
-    }
-
-    /** Keeps all the ends of a step from others, until there is news of any. */
-    static void leaveToChild(List<MirrorEnd> step) {
-        step.forEach(MirrorEnd::takeBack);
-        step.forEach(end -> end.leftWith = step);
-        step.forEach(MirrorEnd::changed);
-    }
-
-    private void takeBack() {
-        List<MirrorEnd> step = leftWith;
-        step.forEach(end -> end.leftWith = List.of());
-        step.forEach(MirrorEnd::changed);
-    }
-
-    private boolean agreesWith(MirrorEnd other, @Nullable Lane lane) {
-        if (lane == null) {
-            return digest() == other.digest() && certain == other.certain;
-        }
-        Lane same = lanes.get(lane.id);
-        return same != null && same.isFree() && same.cursor == lane.cursor;
-    }
-
-    @Override
-    public void changed() {
-        super.changed();
-        if (awaitedBy != null) {
-            MirrorEnd shortcut = awaitedBy;
-            awaitedBy = null;
-            shortcut.takeBack();
-        }
     }
 
     /** Applies a use that this shard has committed, ahead of the offer that will say the same. */
@@ -183,8 +121,8 @@ final class MirrorEnd extends LiveEnd {
     }
 
     @Override
-    public boolean isBlocked() {
-        return blocked || !leftWith.isEmpty() || heldFromBefore || broken || piece.votes.isPassedOver();
+    public boolean isOutOfService() {
+        return blocked || heldFromBefore || piece.votes.isPassedOver();
     }
 
     /** The offer does not say how much room there is, so a round under way may have had all of it. */
@@ -200,8 +138,7 @@ final class MirrorEnd extends LiveEnd {
 
     @Override
     public @Nullable Chain knownOwner() {
-        Chain offered = offeredOwner == null ? ownerBetween : offeredOwner;
-        return offered == null ? owner : offered;
+        return offeredOwner == null ? owner : offeredOwner;
     }
 
     private final class MirrorLane extends Lane {
@@ -209,9 +146,10 @@ final class MirrorEnd extends LiveEnd {
         private final Ring<Value> items;
 
         private long limit;
-        private long positionTicket = Long.MIN_VALUE;
-        private long expiresNanos = Long.MAX_VALUE;
-        private Timers.@Nullable Timer expiry;
+        private long closingLimit = Long.MIN_VALUE;
+
+        /** The cursor has passed the requests below this index, which their home is about to refuse. */
+        private long dismissedLimit = Long.MIN_VALUE;
 
         MirrorLane(int id, long position) {
             super(MirrorEnd.this, id);
@@ -219,7 +157,12 @@ final class MirrorEnd extends LiveEnd {
         }
 
         void update(Messages.LaneOffer offer) {
+            boolean servedByOthers = isFree() && offer.getPosition() > cursor;
             limit = offer.getLimit();
+            closingLimit = offer.getPosition() + offer.getClosing();
+            if (closingLimit < dismissedLimit) {
+                takeVerdictBack(closingLimit);
+            }
             moveTo(offer.getPosition());
             long index = limit - offer.getItemsCount();
             items.dropFrom(index);
@@ -231,53 +174,51 @@ final class MirrorEnd extends LiveEnd {
                 index++;
             }
             refresh();
+            if (servedByOthers && isFree()) {
+                goToBack();
+            }
             if (offer.getWaitedNanos() > 0) {
                 backdate(offer.getWaitedNanos());
             }
-            expiresNanos = offer.hasNanosLeft()
-                    ? LongMath.saturatedAdd(region.context.nowNanos, offer.getNanosLeft())
-                    : Long.MAX_VALUE;
-            watchExpiry();
         }
 
         void moveTo(long position) {
-            if (position > position()) {
-                positionTicket = region.context.ticket();
-                movedTicket = nanosLeft() > 0 ? positionTicket : movedTicket;
-            }
+
             items.dropBefore(position);
         }
 
-        /** A lane that a child keeps serving may never be empty. */
         @Override
-        public long waitingSince() {
-            return Math.max(super.waitingSince(), positionTicket);
-        }
-
-        /** The oldest request is the next to expire, so rounds that always chose it might never find it there. */
-        private void watchExpiry() {
-            if (expiry != null) {
-                expiry.cancel();
-                expiry = null;
-            }
-            if (expiresNanos != Long.MAX_VALUE && isFree()) {
-                expiry = region.context.timers.after(Math.max(0, nanosLeft() - piece.votes.lateNanos()), () -> {
-                    if (isFree()) {
-                        giveWay();
-                    }
-                });
-            }
+        public long closingLimit() {
+            return Math.max(closingLimit, position());
         }
 
         @Override
-        public long nanosLeft() {
-            return expiresNanos == Long.MAX_VALUE ? expiresNanos : Math.max(0, expiresNanos - region.context.nowNanos);
+        public void dismiss(long below) {
+            if (below < dismissedLimit) {
+                takeVerdictBack(below);
+            } else {
+                dismissedLimit = below;
+                cursor = Math.max(cursor, below);
+            }
+            refresh();
+        }
+
+        /** A round that has used a later request will fall short, and free them all. */
+        private void takeVerdictBack(long from) {
+            cursor = cursor == dismissedLimit ? from : cursor;
+            dismissedLimit = from;
+        }
+
+        @Override
+        public long dismissedLimit() {
+            return dismissedLimit;
         }
 
         /** A lane that was dropped meanwhile must not be heard of again, since another may have its id. */
         @Override
         public void rewind() {
             if (lanes.get(id) == this) {
+                dismissedLimit = Long.MIN_VALUE;
                 super.rewind();
             }
         }

@@ -2,6 +2,7 @@ package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.commit.CommitProtocol;
+import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
@@ -9,12 +10,13 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers}, {@link Subtree}, {@link Claims}, {@link
- * Reservations} and the {@link Gathering} bring together what the fragments can do, and the {@link Planner} finds steps in it.
+ * Phase 1 of one region, which gives progress. {@link Tree}, {@link Offers} and {@link Subtree} bring together what the fragments can do. Each end has one holder, which
+ * {@link Lender} and {@link Borrower} agree on. There the {@link Planner} finds its steps, and {@link Closings} times its requests out.
  */
 public final class Negotiation {
     final Region region;
@@ -22,14 +24,12 @@ public final class Negotiation {
     final Tree tree;
     final Subtree subtree;
     final Offers offers;
-    final Claims claims;
-    final Reservations reservations;
+    final Lender lender;
+    final Borrower borrower;
     final Introductions introductions;
-
-    final Gathering gathering;
+    private final Closings closings;
     private final Planner planner;
     private @Nullable View view;
-    private @Nullable LastCall lastCall;
 
     public Negotiation(Region region, CommitProtocol commit) {
         this.region = region;
@@ -37,77 +37,94 @@ public final class Negotiation {
         this.tree = new Tree(this, region.own.fragment);
         this.subtree = new Subtree(this);
         this.offers = new Offers(this);
-        this.claims = new Claims(this);
-        this.reservations = new Reservations(this);
+        this.lender = new Lender(this);
+        this.borrower = new Borrower(this);
         this.introductions = new Introductions(this);
-        this.gathering = new Gathering(this);
-        this.planner = new Planner(region, commit.coordinator, gathering);
+        this.closings = new Closings(this);
+        this.planner = new Planner(region, commit.coordinator);
     }
 
     View view() {
         if (view == null) {
-            view = new View(region, subtree.pieces());
+            view = new View(this);
         }
         return view;
     }
 
-    void dropView() {
-        gathering.forget();
+    /** The subtree has other fragments than before, or other routes to them. */
+    void notePieces(Set<Piece> before) {
         if (view != null) {
             view.discard();
             view = null;
-            lastCall = null;
         }
+        borrower.notePieces(before);
+        closings.notePieces();
         region.schedule();
+    }
+
+    void noteNewPath() {
+        lender.noteNewPath();
+        region.schedule();
+    }
+
+    void noteOffer(MirrorEnd end, Messages.EndOffer offer, boolean loanChanged) {
+        if (loanChanged) {
+            borrower.noteLoan(end);
+            closings.noteLoan(end);
+        }
+        for (Messages.LaneOffer offered : offer.getLanesList()) {
+            Lane lane = offered.getClosing() > 0 ? end.lane(offered.getLane()) : null;
+            if (lane != null) {
+                closings.add(lane);
+            }
+        }
     }
 
     public void wake(LiveEnd end) {
         if (view != null && end.viewIndex >= 0) {
             view.wake(end.viewIndex);
+            view.attempts.noteNews(end.viewIndex);
         }
         region.schedule();
     }
 
     public void plan() {
-        reservations.noteActivity();
-        gathering.noteActivity();
         introductions.proceed();
-        if (region.part.isRunning() && introductions.areOver() && !claims.isYielding() && planner.plan(view())) {
-            region.schedule();
+        lender.review();
+        if (introductions.areOver() || !region.part.isRunning()) {
+            borrower.review();
         }
-        introductions.passOnEchoes();
+        if (isPlanning()) {
+            View seen = view();
+            closings.beginPass();
+            seen.waits.beginPass();
+            seen.attempts.beginPass();
+            boolean hasMore = planner.plan(seen);
+            seen.survey.run();
+            closings.review();
+            if (hasMore || seen.attempts.isDue()) {
+                region.schedule();
+            }
+        }
     }
 
-    /** Whether only the {@link Introductions} keep the lane's first request from a step within this fragment. */
-    public boolean awaitsIntroductions(Lane lane) {
-        return !introductions.areOver() && mayCall(lane) && lastCall().couldServe(lane);
+    boolean isPlanning() {
+        return region.part.isRunning() && introductions.areOver();
     }
 
-    /** See {@link LastCall}. A request that nothing has kept from the planner has had its chance. */
-    public boolean lastCall(Lane lane) {
-        if (!mayCall(lane)) {
+    /** See {@link Region#awaitsVerdict}. */
+    public boolean awaitsVerdict(Lane lane) {
+        boolean waits = view != null && !view.waits.isIdle();
+        if (tree.neighbours().isEmpty() && !waits) {
             return false;
         }
-        boolean planned = introductions.areOver()
-                && view().ready(lane.end.viewIndex)
-                && !claims.isYielding()
-                && commit.coordinator.hasRoom();
-        return !planned && lastCall().serve(lane);
-    }
-
-    private boolean mayCall(Lane lane) {
-        return (view != null || !introductions.areOver())
-                && lane.isFree()
-                && region.part.isRunning()
-                && !view().finder.isSlow()
-                && !region.context.journal.isFull();
-    }
-
-    private LastCall lastCall() {
-        if (lastCall == null) {
-            lastCall = new LastCall(region, view());
+        if (waits) {
+            view().attempts.reconsider();
+            region.schedule();
         }
-        return lastCall;
+        offers.report(lane);
+        closings.add(lane);
+        return true;
     }
 
     public boolean awaitsBuffer(LiveEnd port) {
@@ -140,24 +157,23 @@ public final class Negotiation {
     }
 
     public void report(LiveEnd end) {
+        lender.noteChange(end);
         offers.report(end);
     }
 
     public void report(Lane lane) {
+        lender.noteChange(lane.end);
         offers.report(lane);
     }
 
-    public void noteShortRound(List<LiveEnd> ends) {
-        // A race with a child for its own steps is one to lose.
-        if (!ends.isEmpty() && !Reservations.areBehindOneChild(ends)) {
-            claims.noteShortRound(ends);
+    public void noteSettled() {
+        if (view != null && view.scope.hasShared()) {
+            region.schedule();
         }
-        gathering.noteShortRound();
     }
 
-    /** How long ends are kept for a starved step follows from the times of votes, and such a step may never have had one. */
-    void timeVotes() {
-        subtree.pieces().forEach(commit.coordinator::time);
+    public void noteSpoilt(List<Hold> holds) {
+        closings.noteSpoilt(holds);
     }
 
     public boolean seesOthers() {
@@ -166,6 +182,14 @@ public final class Negotiation {
 
     public @Nullable Piece piece(int shard) {
         return subtree.piece(shard);
+    }
+
+    public boolean isRevoked(LiveEnd end, int borrower) {
+        return lender.isRevoked(end, borrower);
+    }
+
+    boolean isBelow(int shard) {
+        return shard != region.own.shard() && piece(shard) != null;
     }
 
     public List<Integer> path() {
@@ -184,26 +208,30 @@ public final class Negotiation {
         introductions.noteNews();
     }
 
+    /** Takes the message one hop along its route, or reads it at the end. */
+    void forward(Messages.Loans loans) {
+        List<Integer> route = loans.getRouteList();
+        if (route.getLast() == region.own.shard() && loans.getEcho()) {
+            borrower.echoed(loans);
+        } else if (route.getLast() == region.own.shard()) {
+            lender.receive(route.getFirst(), loans);
+        } else {
+            region.send(
+                    route.get(route.indexOf(region.own.shard()) + 1),
+                    Messages.Message.newBuilder().setLoans(loans));
+        }
+    }
+
     public void receive(int neighbour, Messages.Message message) {
         introductions.noteNews();
         switch (message.getBodyCase()) {
-            case ECHO -> introductions.receive(message.getEcho());
             case STANDING -> tree.receive(neighbour, message.getStanding());
             case OFFER -> {
                 if (tree.isBelow(neighbour)) {
                     subtree.receive(neighbour, message.getOffer());
                 }
             }
-            case CLAIM -> {
-                if (neighbour == tree.parent()) {
-                    claims.receive(message.getClaim());
-                }
-            }
-            case RESERVATION -> {
-                if (neighbour == tree.parent()) {
-                    reservations.receive(message.getReservation());
-                }
-            }
+            case LOANS -> forward(message.getLoans());
             default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());
         }
     }

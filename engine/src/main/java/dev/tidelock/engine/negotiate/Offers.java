@@ -22,7 +22,7 @@ import java.util.Set;
 
 /**
  * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
- * Nothing here is logged, and an offer binds nobody.
+ * Nothing here is logged.
  */
 final class Offers {
     private static final int ITEMS_PER_LANE = 4096;
@@ -78,12 +78,6 @@ final class Offers {
         send.schedule();
     }
 
-    void reportBlockedEnds() {
-        for (Piece piece : negotiation.subtree.pieces()) {
-            piece.ends.stream().filter(end -> end.offeredBlocked).forEach(this::report);
-        }
-    }
-
     void withdraw(Piece piece) {
         if (piece.offered) {
             piece.offered = false;
@@ -99,9 +93,11 @@ final class Offers {
         }
     }
 
-    /** The lanes of a lossy sink are its own affair: it always accepts, and says only whether it has room. */
+    /** The lanes of a lossy sink are its own affair: it always accepts, and says only whether it has room, and which takes are closing. */
     void report(Lane lane) {
-        if (lane.end.piece.offered && !lane.unreported && !lane.end.definition.lossy()) {
+        if (lane.end.piece.offered
+                && !lane.unreported
+                && (!lane.end.definition.lossy() || lane.offeredClosing || lane.isClosing())) {
             lane.unreported = true;
             lane.end.unreportedLanes.add(lane);
             report(lane.end);
@@ -109,9 +105,10 @@ final class Offers {
     }
 
     private void send() {
-        if (!negotiation.introductions.allowOffers()) {
+        if (!negotiation.introductions.areOver()) {
             return;
         }
+        negotiation.lender.review();
         int parent = negotiation.tree.parent();
         Messages.Offer.Builder offer =
                 Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
@@ -188,7 +185,9 @@ final class Offers {
         Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
                 .setShard(end.piece.shard())
                 .setEnd(end.index)
-                .setBlocked((end.isBlocked() && !end.isBlockedBriefly()) || negotiation.introductions.hideEnds())
+                .setBlocked(end.isOutOfService() && !end.isBlockedBriefly())
+                .setHolder(end.holder)
+                .setLoan(end.loan)
                 .setCertain(end.isCertain())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBusy(end.busy);
@@ -199,7 +198,7 @@ final class Offers {
         if (end.cellRoom() < Integer.MAX_VALUE) {
             offer.setCellRoom(end.cellRoom());
         }
-        if (end.offeredBlocked != offer.getBlocked()) {
+        if (end.offeredBlocked != offer.getBlocked() || end.loanUnreported) {
             hurry(Urgency.NOW);
         }
         end.offeredBlocked = offer.getBlocked();
@@ -209,6 +208,8 @@ final class Offers {
         if (owner == null || !owner.equals(end.reportedOwner) || offer.getBusy() || end.reasons > 0) {
             hurry(Urgency.SOON);
         }
+        end.loanUnreported = false;
+        end.releaseIsAwaited |= owner != null && owner.shard() != end.holder;
         if (owner == null && end.releaseIsAwaited) {
             end.releaseIsAwaited = false;
             hurry(Urgency.NOW);
@@ -237,7 +238,8 @@ final class Offers {
 
     private Messages.LaneOffer.Builder describe(Lane lane) {
         long position = lane.position();
-        long limit = Math.max(position, lane.limit());
+        long limit = Math.max(
+                position, lane.end.definition.lossy() ? Math.min(lane.limit(), lane.closingLimit()) : lane.limit());
         Messages.LaneOffer.Builder offer =
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
         if (lane.ageUnreported && lane.isFree()) {
@@ -245,10 +247,11 @@ final class Offers {
             hurry(Urgency.NOW);
         }
         lane.ageUnreported = false;
-        long nanosLeft = lane.nanosLeft();
-        if (nanosLeft != Long.MAX_VALUE) {
-            offer.setNanosLeft(nanosLeft);
+        offer.setClosing((int) (lane.closingLimit() - position));
+        if (lane.offeredClosing || offer.getClosing() > 0) {
+            hurry(Urgency.NOW);
         }
+        lane.offeredClosing = offer.getClosing() > 0;
         if (!lane.end.kind().source()) {
             long known = Math.clamp(lane.offered, position, limit);
             if (limit < lane.offered) {

@@ -1,13 +1,11 @@
 package dev.tidelock.engine.negotiate;
 
-import com.google.common.collect.Lists;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
@@ -18,9 +16,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
@@ -33,12 +28,10 @@ final class Planner {
     private final Region region;
     private final Context context;
     private final Coordinator coordinator;
-    private final Gathering gathering;
 
     private final List<Hold> holds = new ArrayList<>();
 
-    Planner(Region region, Coordinator coordinator, Gathering gathering) {
-        this.gathering = gathering;
+    Planner(Region region, Coordinator coordinator) {
         this.coordinator = coordinator;
         this.region = region;
         this.context = region.context;
@@ -47,32 +40,26 @@ final class Planner {
     /** Returns whether it stopped with steps perhaps left. */
     boolean plan(View view) {
         Step step = view.finder.step;
-        IntFunction<@Nullable Lane> lanes = use -> view.finder.lane(step.end(use), step.choice(use));
+
         for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
-            if (!coordinator.hasRoom() || region.isResting() || !view.finder.next(coordinator.wantsOptions())) {
+            if (!coordinator.hasRoom() || region.isResting() || !findStep(view)) {
                 return false;
             }
-            if (view.hasShortcuts && leavesToChild(view)) {
-                continue;
-            }
-            Overdue overdue = view.overdueIn(step, lanes, null);
-            if (overdue != null) {
-                overdue.refuse();
-                continue;
-            }
+            long nowTicket = context.ticket();
             boolean crossesCut = false;
             boolean followsRound = false;
             boolean servesPort = false;
             boolean advancesItem = false;
-            for (int index = 0; index < step.uses() + step.reasons() + step.partners(); index++) {
-                LiveEnd end = end(view, index);
+            for (int index = 0; index < step.size(); index++) {
+                LiveEnd end = view.end(step.involved(index));
                 crossesCut |= !end.piece.isOwn();
                 followsRound |= end.isHeld() || end.isOverbooked() || coordinator.owesFirstPlaceAt(end);
                 if (index < step.uses()) {
                     servesPort |= end.kind().port() && end.first() != null;
                     advancesItem |= end.kind() == End.Kind.POP && !end.onRing;
                     end.busy = true;
-                    end.servedTicket = context.ticket();
+                    end.servedTicket = nowTicket;
+                    end.usage.note(nowTicket);
                 }
             }
             region.stepPlanned(servesPort, advancesItem);
@@ -88,26 +75,16 @@ final class Planner {
         return true;
     }
 
-    /** A shortcut brings news here before the child has it, but the child still has the first try at the steps behind it. */
-    private boolean leavesToChild(View view) {
-        Step step = view.finder.step;
-        List<LiveEnd> ends = IntStream.range(0, step.uses() + step.reasons() + step.partners())
-                .mapToObj(index -> end(view, index))
-                .toList();
-        if (ends.isEmpty()
-                || !Reservations.areBehindOneChild(ends)
-                || ends.stream().anyMatch(end -> end.isHeld() || gathering.isAttempting(end))) {
-            return false;
+    /** Each step that may not fire now takes an end out of the search, so this ends. */
+    private boolean findStep(View view) {
+        while (view.finder.next(coordinator.wantsOptions())) {
+            if (view.attempts.admit(view.finder.step)) {
+                view.automaton.accept();
+                return true;
+            }
         }
-        boolean leaves = false;
-        for (int index = 0; index < ends.size(); index++) {
-            Lane lane = index < step.uses() ? view.finder.lane(step.end(index), step.choice(index)) : null;
-            leaves |= ((MirrorEnd) ends.get(index)).awaitsChild(lane);
-        }
-        if (leaves) {
-            MirrorEnd.leaveToChild(ends.stream().map(MirrorEnd.class::cast).toList());
-        }
-        return leaves;
+        view.attempts.noteNoStep();
+        return false;
     }
 
     private void fire(View view) {
@@ -137,13 +114,13 @@ final class Planner {
         }
         for (int partner = 0; partner < step.partners(); partner++) {
             int end = step.partner(partner);
-            Lane lane = view.finder.lane(end, step.partnerChoice(partner));
+            boolean farLossy =
+                    view.end(end).definition.lossy() && !view.end(end).piece.isOwn();
+            Lane lane = farLossy ? null : view.finder.lane(end, step.partnerChoice(partner));
             holds.add(Hold.partner(view.end(end), lane, round.steps, stepId));
         }
         coordinator.addStep(round, holds);
-        if (crossesCut) {
-            view.handback.noteStep(Lists.transform(holds, Hold::end));
-        }
+        view.attempts.noteRound(holds, round.number());
         holds.clear();
     }
 
@@ -160,7 +137,7 @@ final class Planner {
         if (optional) {
             return Hold.optional(end, Hold.Role.USE, null, place, stepId, value);
         }
-        Lane lane = view.finder.lane(step.end(use), step.choice(use));
+        Lane lane = end.definition.lossy() ? null : view.finder.lane(step.end(use), step.choice(use));
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 
@@ -169,22 +146,12 @@ final class Planner {
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
         boolean onCredit = false;
-        for (int index = 0; index < step.uses() + step.reasons() + step.partners(); index++) {
-            LiveEnd end = end(view, index);
+        for (int index = 0; index < step.size(); index++) {
+            LiveEnd end = view.end(step.involved(index));
             involved.add(end.piece);
             onCredit |= end.isOverbooked();
             latestHolder = end.isHeld() ? Math.max(latestHolder, end.lastRound) : latestHolder;
         }
         return coordinator.roundFor(involved, latestHolder, onCredit);
-    }
-
-    /** The step's uses, then its reasons, and then its partners. */
-    private static LiveEnd end(View view, int index) {
-        Step step = view.finder.step;
-        if (index < step.uses()) {
-            return view.end(step.end(index));
-        }
-        int unused = index - step.uses();
-        return view.end(unused < step.reasons() ? step.reason(unused) : step.partner(unused - step.reasons()));
     }
 }

@@ -11,7 +11,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fragments below this one, as its children offer them, or a neighbour further down by a {@linkplain Shortcuts shortcut}. */
@@ -40,6 +42,10 @@ final class Subtree {
         return pieces.get(shard);
     }
 
+    Stream<MirrorEnd> mirrorEnds() {
+        return pieces().stream().skip(1).flatMap(piece -> piece.ends.stream()).map(MirrorEnd.class::cast);
+    }
+
     void receive(int neighbour, Messages.Offer offer) {
         Map<Integer, Piece> offered = mirrors.computeIfAbsent(neighbour, absent -> new TreeMap<>());
         if (offer.getComplete()) {
@@ -59,13 +65,15 @@ final class Subtree {
         for (Messages.EndOffer end : offer.getEndsList()) {
             Piece mirror = offered.get(end.getShard());
             if (mirror != null) {
-                if (end.getBusy()) {
-                    negotiation.claims.noteBusy();
-                }
-                ((MirrorEnd) mirror.ends.get(end.getEnd())).update(end);
+                MirrorEnd updated = (MirrorEnd) mirror.ends.get(end.getEnd());
+                boolean loanChanged = updated.update(end);
                 Piece chosen = piece(end.getShard());
-                if (chosen != null && chosen.throughChild == mirror) {
-                    ((MirrorEnd) chosen.ends.get(end.getEnd())).hearFromChild(end, mirror.route);
+                if (chosen == mirror) {
+                    negotiation.noteOffer(updated, end, loanChanged);
+                }
+                // A shortcut leaves out the fragments that may have used the end.
+                if (chosen != null && end.getBusy()) {
+                    ((MirrorEnd) chosen.ends.get(end.getEnd())).noteBusy();
                 }
             }
         }
@@ -90,12 +98,10 @@ final class Subtree {
 
     private void choosePieces() {
         Collection<Piece> before = pieces();
-        // A shortcut that has gone may have left a step to a child, together with ends that stay.
-        before.forEach(Subtree::unpair);
+
         pieces = new LinkedHashMap<>();
         pieces.put(region.own.shard(), region.own);
         mirrors.forEach((neighbour, offered) -> {
-            offered.values().forEach(Subtree::unpair);
             if (negotiation.tree.isChild(neighbour)) {
                 offered.forEach(pieces::putIfAbsent);
             }
@@ -112,21 +118,13 @@ final class Subtree {
             }
         }
         negotiation.offers.reportPieces();
-        negotiation.dropView();
-        negotiation.reservations.notePieces();
-    }
-
-    private static void unpair(Piece mirror) {
-        if (mirror.throughChild != null) {
-            mirror.throughChild = null;
-            mirror.ends.forEach(end -> ((MirrorEnd) end).forgetChild());
-        }
+        negotiation.notePieces(Set.copyOf(before));
     }
 
     private void preferIfShorter(Piece shortcut) {
         Piece known = piece(shortcut.shard());
         if (known != null && shortcut.route.size() < known.route.size()) {
-            shortcut.throughChild = known.throughChild == null ? known : known.throughChild;
+
             pieces.put(shortcut.shard(), shortcut);
         }
     }

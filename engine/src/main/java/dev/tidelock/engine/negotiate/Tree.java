@@ -74,10 +74,6 @@ final class Tree {
         return standing != null && standing.getPathList().contains(shard);
     }
 
-    List<Integer> children() {
-        return standings.keySet().stream().filter(this::isChild).toList();
-    }
-
     boolean isChild(int neighbour) {
         Messages.Standing standing = standings.get(neighbour);
         return standing != null && parentIn(standing.getPathList()) == shard;
@@ -138,11 +134,10 @@ final class Tree {
             neighbours.forEach(this::greet);
             negotiation.commit.noteNewWay();
             negotiation.offers.noteNewPath();
-            negotiation.claims.noteNewPath();
+            negotiation.noteNewPath();
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 negotiation.offers.restart();
-                negotiation.reservations.receive(Messages.Reservation.getDefaultInstance());
             }
         }
         List<Integer> before = higher;

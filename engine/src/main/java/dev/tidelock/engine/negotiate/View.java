@@ -4,24 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.Overdue;
-import dev.tidelock.engine.end.Partners;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
-import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +21,26 @@ import org.jspecify.annotations.Nullable;
 final class View implements Ends {
     final Automaton automaton;
     final Finder finder;
-    final Handback handback;
-    final boolean hasShortcuts;
+    final Scope scope;
+    final Attempts attempts;
+    final Survey survey;
+    final Waits waits;
 
+    private final Negotiation negotiation;
     private final Chain self;
     private final LiveEnd[] ends;
-    private final List<Piece> pieces;
-    private final Map<Integer, Automaton> branches = new HashMap<>(0);
-
-    /** The ends that a {@link Gathering} or a {@link Handback} keeps from all steps for now. */
-    private final BitSet withheld = new BitSet();
 
     /** Null unless another thread has the automaton. */
     private @Nullable BitSet heldWakes;
 
-    View(Region region, Collection<Piece> pieces) {
+    private boolean discarded;
+
+    View(Negotiation negotiation) {
+        Region region = negotiation.region;
+        List<Piece> pieces = List.copyOf(negotiation.subtree.pieces());
+        this.negotiation = negotiation;
         this.self = region.part.self;
-        this.pieces = List.copyOf(pieces);
+
         this.ends = pieces.stream().flatMap(piece -> piece.ends.stream()).toArray(LiveEnd[]::new);
         for (int index = 0; index < ends.length; index++) {
             ends[index].viewIndex = index;
@@ -53,8 +48,10 @@ final class View implements Ends {
         this.automaton =
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
         this.finder = new Finder(region, this);
-        this.handback = new Handback(region.context, this);
-        this.hasShortcuts = pieces.stream().anyMatch(piece -> piece.throughChild != null);
+        this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
+        this.attempts = new Attempts(this);
+        this.survey = new Survey(negotiation, this);
+        this.waits = new Waits(region, this);
     }
 
     int size() {
@@ -69,64 +66,8 @@ final class View implements Ends {
         return Arrays.stream(ends);
     }
 
-    /** Has only the steps that lie wholly behind one child, and is only for questions. Its ends have the same numbers. */
-    Automaton ofBranch(int child) {
-        return branches.computeIfAbsent(
-                child,
-                _ -> Automaton.of(
-                        pieces.stream()
-                                .map(piece -> !piece.isOwn() && piece.branch() == child
-                                        ? piece.fragment
-                                        : unwired(piece.fragment))
-                                .toList(),
-                        this));
-    }
-
-    private static Fragment unwired(Fragment fragment) {
-        return new Fragment(
-                fragment.region(),
-                fragment.shard(),
-                fragment.rank(),
-                fragment.nodes(),
-                fragment.atoms(),
-                fragment.ends(),
-                List.of());
-    }
-
-    /**
-     * A request whose timeout had passed when the step's last partner came, or null. A sink's request is chosen only when the
-     * step is decided, so any of them counts.
-     *
-     * @param lanes the lane of each of the step's uses
-     * @param chosen a sink's lane that has been chosen already
-     */
-    @Nullable
-    Overdue overdueIn(Step step, IntFunction<@Nullable Lane> lanes, @Nullable Lane chosen) {
-        Partners partners = null;
-        for (int use = 0; use < step.uses(); use++) {
-            LiveEnd end = ends[step.end(use)];
-            if (end.hasOverdue()) {
-                partners = partners == null ? partnersIn(step, lanes) : partners;
-                Lane lane = lanes.apply(use);
-                boolean known = !end.kind().sink() || Objects.equals(lane, chosen);
-                Overdue overdue = end.overdueFor(known ? lane : null, partners.since(end));
-                if (overdue != null) {
-                    return overdue;
-                }
-            }
-        }
-        return null;
-    }
-
-    private Partners partnersIn(Step step, IntFunction<@Nullable Lane> lanes) {
-        Partners partners = new Partners();
-        for (int use = 0; use < step.uses(); use++) {
-            partners.add(ends[step.end(use)], lanes.apply(use), step.optionalItem(step.end(use)) != null);
-        }
-        return partners;
-    }
-
     void wake(int end) {
+        finder.noteNews();
         if (heldWakes == null) {
             automaton.wake(end);
         } else {
@@ -134,16 +75,18 @@ final class View implements Ends {
         }
     }
 
-    void withhold(int end, boolean withholds) {
-        if (withheld.get(end) != withholds) {
-            withheld.set(end, withholds);
-            wake(end);
-        }
+    /** Whether a step that is planned now may use the end or rely on it. */
+    boolean holds(LiveEnd end) {
+        Chain owner = end.knownOwner();
+        return end.custody == Custody.HERE && (owner == null || owner.equals(self));
     }
 
-    /** Whether it is ready, unless it is withheld. */
-    boolean isAvailable(int end) {
-        return !ends[end].leftToParent && ends[end].isReadyFor(self);
+    /** Whether it is held here, or would be soon after an ask. */
+    private boolean isWithinReach(LiveEnd end) {
+        Chain owner = end.knownOwner();
+        return end.custody != Custody.ABOVE
+                && !end.isBlocked()
+                && (owner == null || owner.equals(self) || (!end.piece.isOwn() && negotiation.isBelow(owner.shard())));
     }
 
     void holdWakes() {
@@ -158,7 +101,12 @@ final class View implements Ends {
         return !held.isEmpty();
     }
 
+    boolean isDiscarded() {
+        return discarded;
+    }
+
     void discard() {
+        discarded = true;
         finder.cancel();
         for (LiveEnd end : ends) {
             end.viewIndex = -1;
@@ -167,7 +115,7 @@ final class View implements Ends {
 
     @Override
     public boolean ready(int end) {
-        return !withheld.get(end) && isAvailable(end);
+        return !attempts.hides(end) && ends[end].hasSupply() && isWithinReach(ends[end]);
     }
 
     @Override
@@ -180,9 +128,14 @@ final class View implements Ends {
         return !ends[end].isWanted();
     }
 
+    /** A step that relies on an end that is not held here is only attempted, and is sought again when the loan has come. */
     @Override
-    public boolean certain(int end) {
-        return !withheld.get(end) && !ends[end].leftToParent && ends[end].admits(self) && ends[end].isCertain();
+    public boolean certain(int index) {
+        LiveEnd end = ends[index];
+        if (!isWithinReach(end) || attempts.withholds(index)) {
+            return false;
+        }
+        return end.isCertain() || (!holds(end) && end.knownOwner() != null);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Admission {
                     "seq " + seq + " is more than " + Limits.OPERATIONS_PER_CLIENT + " past the client's done, "
                             + ledger.done());
         } else if (timeoutNanos == Session.CANCELLED && lane.timeouts.mayRefuseAtOnce(seq)) {
-            lane.timeouts.refuseFirst(fingerprint, false);
+            lane.timeouts.refuseFirst(fingerprint);
             session.answer(seq, ledger.outcome(seq), false);
         } else if (known == null && value != null && !lane.part.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");

@@ -135,9 +135,13 @@ public final class ClientLane extends Lane {
     }
 
     @Override
-    public long nanosLeft() {
-        Request request = waiting.get(cursor);
-        return request == null ? Long.MAX_VALUE : request.nanosLeft(part.context.nowNanos);
+    public long closingLimit() {
+        return timeouts.closingLimit();
+    }
+
+    @Override
+    public void dismiss(long limit) {
+        timeouts.dismiss(limit);
     }
 
     @Override
@@ -145,15 +149,6 @@ public final class ClientLane extends Lane {
         super.refresh();
         reviewDoubts();
         notePlace();
-    }
-
-    /** @param fleeting whether all that has come or gone is a request that did not wait */
-    void refresh(boolean fleeting) {
-        if (fleeting) {
-            port.history.stirFleetingly(this::refresh);
-        } else {
-            refresh();
-        }
     }
 
     @Override
@@ -180,7 +175,7 @@ public final class ClientLane extends Lane {
             waiting.cancel(session, seq);
         }
         session.noteWaiting(seq);
-        refresh(timeoutNanos == 0);
+        refresh();
         part.noteActivity();
         if (value != null && port.onPut != null && part.isRunning()) {
             port.onPut.run();

@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
-import dev.tidelock.engine.end.Lane;
-import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Budget;
@@ -20,35 +18,23 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
 public final class PortEnd extends OwnEnd {
-    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
     private boolean savesForSuccessor;
-    private long lingersUntilNanos = Long.MIN_VALUE;
 
     final Generations generations;
 
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
-
-    /** Until then, no request outstays its timeout for a partner on another shard. */
-    long hastyUntilNanos = Long.MIN_VALUE;
-
-    /** The lanes whose first request has been left waiting past its timeout. Some may have been served since. */
-    final Set<ClientLane> overdue = new LinkedHashSet<>(0);
 
     final Gaps gaps = new Gaps(this);
 
@@ -121,7 +107,7 @@ public final class PortEnd extends OwnEnd {
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);
-        overdue.remove(lane);
+
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }
 
@@ -136,29 +122,8 @@ public final class PortEnd extends OwnEnd {
     }
 
     @Override
-    public boolean isBlocked() {
-        return recovering || super.isBlocked();
-    }
-
-    @Override
-    public boolean hasOverdue() {
-        return !overdue.isEmpty();
-    }
-
-    @Override
-    public @Nullable Overdue overdueFor(@Nullable Lane lane, long partnersTicket) {
-        if (lane instanceof ClientLane used) {
-            return overdue.contains(used) && used.timeouts.passedBefore(partnersTicket) ? used.timeouts : null;
-        }
-        for (Iterator<ClientLane> each = overdue.iterator(); each.hasNext(); ) {
-            Timeouts timeouts = each.next().timeouts;
-            if (!timeouts.isFirstExpired()) {
-                each.remove();
-            } else if (timeouts.passedBefore(partnersTicket)) {
-                return timeouts;
-            }
-        }
-        return null;
+    public boolean isOutOfService() {
+        return recovering || super.isOutOfService();
     }
 
     @Override
@@ -198,26 +163,6 @@ public final class PortEnd extends OwnEnd {
         noteRelease();
     }
 
-    /**
-     * Requests here have been too brief for a round. Until one commits, they outstay their timeouts a little, so that a look
-     * finds them and a step can serve them.
-     */
-    public void linger() {
-        lingersUntilNanos = region.context.nowNanos + LINGER_NANOS;
-    }
-
-    /** No step may pass over the requests here, so those too brief for a round would stop every step. */
-    @Override
-    public void needRefused() {
-        if (savesRequests()) {
-            linger();
-        }
-    }
-
-    boolean lingers() {
-        return region.context.nowNanos < lingersUntilNanos;
-    }
-
     public boolean hasLanesAside() {
         return lanesAside > 0;
     }
@@ -245,9 +190,7 @@ public final class PortEnd extends OwnEnd {
                 return;
             }
         }
-        if (happened && hold.role() != Hold.Role.ROOM) {
-            lingersUntilNanos = Long.MIN_VALUE;
-        }
+
         super.release(hold, happened);
     }
 

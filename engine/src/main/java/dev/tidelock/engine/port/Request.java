@@ -36,15 +36,6 @@ final class Request {
 
     long expiredNanos;
 
-    /** A partner with a later ticket has come too late. */
-    long expiredTicket = Long.MAX_VALUE;
-
-    /** The step for which it stayed has come with such a partner. */
-    boolean stayIsOver;
-
-    /** It has been left for steps to find since it expired. */
-    boolean lingered;
-
     Expiry expiry = Expiry.CANCELLED;
 
     /** Those of its sessions that have asked only for a refusal. */
@@ -86,9 +77,7 @@ final class Request {
     /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
         expired = false;
-        lingered = false;
-        expiredTicket = Long.MAX_VALUE;
-        stayIsOver = false;
+
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }

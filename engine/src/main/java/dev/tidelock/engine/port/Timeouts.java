@@ -3,9 +3,9 @@ package dev.tidelock.engine.port;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Session;
-import dev.tidelock.engine.end.Overdue;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
@@ -15,19 +15,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Ends a lane's requests whose time has passed: with a refusal where that is certain, and otherwise as unknown. */
-final class Timeouts implements Overdue {
+/**
+ * Ends a lane's requests whose time has passed: with a refusal where that is certain, and otherwise as unknown. In a region that is
+ * cut, such a request is <i>closing</i>, and waits on until a step serves it or its port's holder dismisses it.
+ */
+final class Timeouts {
     /** How long past its timeout an operation that is held, or behind another, may wait for a definite answer. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** How much of that it may wait for its region to get the time to look at it. */
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
-    /** How much of it a request may stay at a port that {@linkplain PortEnd#linger lingers}, or wait for a buffer. */
-    private static final long LINGER_NANOS = RESERVED_STAY_NANOS;
-
-    /** How long a take stays for a round that counts on it. It is not held, so it can still be refused after that. */
-    private static final long COUNTED_NANOS = GRACE_NANOS + LINGER_NANOS - LOOK_NANOS / 2;
+    /** How much of it a request may wait for a buffer on whose other end rounds rely. */
+    private static final long BUFFER_NANOS = 2 * LOOK_NANOS;
 
     /** How long a reader whose take has timed out is expected to ask again. */
     private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -40,6 +40,12 @@ final class Timeouts implements Overdue {
     private final Runnable sweepAgain;
     private final Chore retry;
     private final Map<PortSession, Run> runs = new LinkedHashMap<>(0);
+
+    /** The requests from the position to below this seq are known to have expired. */
+    private long expiredLimit;
+
+    /** Those below this one have been dismissed. */
+    private long dismissedLimit;
 
     Timeouts(ClientLane lane, Context context) {
         this.lane = lane;
@@ -107,6 +113,8 @@ final class Timeouts implements Overdue {
 
     /** A cancelled take that is asked for again leaves its run, so it needs a timer of its own. */
     void beforeAsking(long seq) {
+        expiredLimit = Math.min(expiredLimit, seq);
+        dismissedLimit = Math.min(dismissedLimit, seq);
         Request known = lane.waiting.get(seq);
         if (known != null && known.isShared() && known.expired) {
             awaitRefusal(known.sessions().getFirst(), lane.waiting.own(seq));
@@ -119,7 +127,7 @@ final class Timeouts implements Overdue {
         } else if (request.sessions().contains(session)) {
             request.expiry = request.expired && expiry == Request.Expiry.WAITED ? request.expiry : expiry;
             request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
-            request.expiredTicket = Math.min(request.expiredTicket, context.ticket());
+
             request.expired = true;
             lane.sweep.schedule();
             awaitRefusal(session, request);
@@ -130,16 +138,23 @@ final class Timeouts implements Overdue {
         request.keep(session, 0, context.timers.after(GRACE_NANOS, () -> endGrace(session, request)));
     }
 
-    /** A round that has found a lingering request gets as long for its decision as one that came in time. So do those behind it. */
     private void endGrace(PortSession session, Request request) {
-        Runnable giveUp = () -> giveUp(session, request, whyUnsettled(request));
-        Request first = lane.waiting.get(lane.position());
-        if ((request.lingered || (first != null && first.lingered))
+        if (request.expiry != Request.Expiry.CANCELLED
+                && request.seq < closingLimit()
+                && isAnswerComing()
                 && request.sessions().contains(session)) {
-            request.keep(session, 0, context.timers.after(LINGER_NANOS, giveUp));
+            awaitRefusal(session, request);
         } else {
-            giveUp.run();
+            giveUp(session, request, whyUnsettled(request));
         }
+    }
+
+    /** Whether the closing requests wait only for fragments that can be heard. */
+    private boolean isAnswerComing() {
+        Chain owner = lane.port.owner;
+        return lane.isInDoubt()
+                ? lane.isHeld() && !lane.aside && owner != null && lane.port.region.reaches(owner.shard())
+                : lane.kept.hasRoomForTimeout();
     }
 
     /** Takes that wait only for their turn to be refused are not given up. */
@@ -171,88 +186,46 @@ final class Timeouts implements Overdue {
         return first != null && first.expired;
     }
 
-    /** Refuses the expired requests at the head of the lane, unless a round holds them or there is no room to keep that. */
+    long closingLimit() {
+        expiredLimit = Math.clamp(expiredLimit, lane.position(), Math.max(lane.position(), lane.waiting.gap()));
+        for (Request next; (next = lane.waiting.get(expiredLimit)) != null && next.expired; ) {
+            expiredLimit++;
+        }
+        return expiredLimit;
+    }
+
+    /** The refusals are made at once, since a share that relies on them may be next in the frame. */
+    void dismiss(long limit) {
+        dismissedLimit = Math.min(limit, closingLimit());
+        refuseExpired();
+    }
+
+    /** Refuses the expired requests at the head of the lane, unless a step may yet serve them or there is no room to keep that. */
     void refuseExpired() {
         boolean behind = lane.port.region.isBehind();
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = requireNonNull(lane.waiting.get(lane.position()));
             long overdueNanos = context.nowNanos - first.expiredNanos;
-            boolean lingers = mayLinger(first) && (lane.port.lingers() || lane.port.region.awaitsBuffer(lane.port));
-            lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && awaitsStep(overdueNanos));
-            lingers = lingers && !first.stayIsOver;
-            lingers = lingers || (first.expiry != Request.Expiry.CANCELLED && lane.port.region.awaitsDisk());
-            first.lingered |= lingers;
-            if (lingers) {
-                lane.port.overdue.add(lane);
-            }
-            if (lingers || (behind && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
-                retry.schedule();
+            boolean dismissed = lane.position() < dismissedLimit;
+            if (!dismissed && awaitsVerdict(first)) {
                 return;
             }
-            if (first.expiry != Request.Expiry.CANCELLED && lane.port.region.lastCall(lane)) {
-                continue;
+            boolean awaitsBuffer = first.expiry == Request.Expiry.WAITED
+                    && overdueNanos < BUFFER_NANOS
+                    && lane.port.region.awaitsBuffer(lane.port);
+            if (awaitsBuffer || (behind && !dismissed && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
+                retry.schedule();
+                return;
             }
             if (first.isShared() && !context.cancellations.take(sweepAgain)) {
                 return;
             }
-            refuseFirst(first.fingerprint, first.expiry == Request.Expiry.AT_ONCE && overdueNanos == 0);
-        }
-        if (isFirstExpired()) {
-            lane.port.overdue.add(lane);
-        } else {
-            lane.port.overdue.remove(lane);
+            refuseFirst(first.fingerprint);
         }
     }
 
-    private boolean mayLinger(Request request) {
-        return request.expiry == Request.Expiry.WAITED && context.nowNanos - request.expiredNanos < LINGER_NANOS;
-    }
-
-    /**
-     * Whether the first request is {@link Overdue}, and was so at that ticket. What comes in the turn of its timeout is in time.
-     * So is any partner while its port lingers: no step may pass over the request, so one that could not use it would stop all.
-     */
-    boolean passedBefore(long ticket) {
-        Request first = lane.waiting.get(lane.position());
-        return first != null
-                && first.expiredTicket < ticket
-                && first.expiredNanos < context.nowNanos
-                && !(lane.port.lingers() && mayLinger(first))
-                && lane.isFree()
-                && !lane.isInDoubt()
-                && lane.kept.hasRoomForTimeout();
-    }
-
-    @Override
-    public void refuse() {
-        refuseFirst(requireNonNull(lane.waiting.get(lane.position())).fingerprint, false);
-    }
-
-    @Override
-    public void endStay() {
-        requireNonNull(lane.waiting.get(lane.position())).stayIsOver = true;
-        lane.sweep.schedule();
-    }
-
-    /**
-     * A timeout limits the wait for a partner. If one was there in time, on another shard, the request stays for their step.
-     * That is so if a round counts on it, or if a higher fragment has reserved its port and will answer the offer with a share.
-     * A new leader has yet to hear whether a near partner is the oldest.
-     * Otherwise a brief request could only ever meet near partners, however long a far one had waited.
-     */
-    private boolean awaitsStep(long overdueNanos) {
-        PortEnd port = lane.port;
-        boolean counted = port.free <= port.reserved || port.isAmongFirst(port.reserved, lane);
-        boolean awaited = counted || port.leftToParent || port.region.awaitsIntroductions(lane);
-        if (!lane.isFree() || !awaited || context.nowNanos < port.hastyUntilNanos) {
-            return false;
-        }
-        if (overdueNanos < (counted ? COUNTED_NANOS : LINGER_NANOS)) {
-            return true;
-        }
-        // The partner is too far away, or a filter is in the way. The next requests are spared the wait.
-        port.hastyUntilNanos = context.nowNanos + POLL_NANOS;
-        return false;
+    private boolean awaitsVerdict(Request first) {
+        return first.expiry != Request.Expiry.CANCELLED && lane.isFree() && lane.port.region.awaitsVerdict(lane);
     }
 
     /** Whether a cancelled request of this seq can be {@linkplain #refuseFirst refused} without waiting, and so without room. */
@@ -263,13 +236,13 @@ final class Timeouts implements Overdue {
                 && lane.kept.hasRoomForTimeout();
     }
 
-    void refuseFirst(long fingerprint, boolean fleeting) {
+    void refuseFirst(long fingerprint) {
         Effect.Use refusal = new Effect.Use(lane.port.store.index(), lane.id, 0, fingerprint, null, Ledger.TIMEOUT);
         long seq = lane.position();
         lane.part.write(refusal);
         context.count(Counter.REFUSALS);
         lane.settled(seq, refusal, false);
-        lane.refresh(fleeting);
+        lane.refresh();
         lane.port.changed();
         if (lane.port.kind() == End.Kind.TAKE) {
             lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.commit.Topology;
+import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
@@ -59,18 +60,28 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
-    public void noteShortRound(List<LiveEnd> ends) {
-        negotiation.noteShortRound(ends);
+    public boolean awaitsVerdict(Lane lane) {
+        return negotiation.awaitsVerdict(lane);
     }
 
     @Override
-    public boolean awaitsIntroductions(Lane lane) {
-        return negotiation.awaitsIntroductions(lane);
+    public boolean isRevoked(LiveEnd end, int coordinator) {
+        return negotiation.isRevoked(end, coordinator);
     }
 
     @Override
-    public boolean lastCall(Lane lane) {
-        return negotiation.lastCall(lane);
+    public void noteSettled() {
+        negotiation.noteSettled();
+    }
+
+    @Override
+    public void noteSpoilt(List<Hold> holds) {
+        negotiation.noteSpoilt(holds);
+    }
+
+    @Override
+    public boolean reaches(int shard) {
+        return piece(shard) != null || path().contains(shard);
     }
 
     @Override

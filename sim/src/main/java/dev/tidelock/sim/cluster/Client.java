@@ -35,6 +35,7 @@ final class Client {
     private final TreeSet<Long> unsettled = new TreeSet<>();
 
     private final Map<Long, Value> items = new HashMap<>();
+    private final Map<Long, Long> deadlinesNanos = new HashMap<>();
     private final List<Connection> connections = new ArrayList<>();
     private String name;
     private int life;
@@ -79,6 +80,15 @@ final class Client {
 
     boolean isAway() {
         return world.clock.nanos() < awayUntilNanos;
+    }
+
+    /** When the timeout of its last request of that seq passes. */
+    long deadlineNanos(long seq) {
+        return deadlinesNanos.getOrDefault(seq, Long.MAX_VALUE);
+    }
+
+    long firstWaitingSeq() {
+        return unsettled.first();
     }
 
     Value firstWaitingItem() {
@@ -254,7 +264,7 @@ final class Client {
     }
 
     private void think() {
-        world.clock.after(random.nextLong(THINK_NANOS), () -> {
+        world.clock.after(random.nextLong(THINK_NANOS * Math.max(1, world.pace.scale() / 10)), () -> {
             while (operationsLeft > 0 && unsettled.size() < window) {
                 operationsLeft--;
                 long seq = nextSeq++;
@@ -280,6 +290,8 @@ final class Client {
     private void send(Connection connection, long seq) {
         doneSent = unsettled.first() - 1;
         long timeoutNanos = impatient && world.timeoutsAllowed ? random.nextLong(2 * THINK_NANOS) : Session.NO_TIMEOUT;
+        deadlinesNanos.put(
+                seq, timeoutNanos == Session.NO_TIMEOUT ? Long.MAX_VALUE : world.clock.nanos() + timeoutNanos);
         connection.request(seq, items.get(seq), timeoutNanos, doneSent);
     }
 }

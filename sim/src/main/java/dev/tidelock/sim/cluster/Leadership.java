@@ -49,18 +49,25 @@ final class Leadership {
         this.clock = world.clock;
         this.random = random;
         this.engine = engine;
-        this.commits = new Pipe(clock, random, (1 + random.nextLong(12)) * Clock.MILLISECOND);
+        this.commits = world.pace.pipe(clock, random, 12);
         // One machine in four is so slow that turns run out of time, and one in eight makes every search aside.
-        long turnNanos = random.nextInt(8) == 0 ? 0 : Host.NONE.turnNanos();
-        long slowestNanos = random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
+        long turnNanos = !world.pace.steady() && random.nextInt(8) == 0 ? 0 : Host.NONE.turnNanos();
+        long slowestNanos = !world.pace.steady() && random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
         this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
         machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
+        if (world.pace.steady()) {
+            machine.patienceNanos = 0;
+        }
         engine.attach(machine);
         wakeAt(clock.nanos());
     }
 
     Map<String, Long> counters() {
         return engine.admin().counters();
+    }
+
+    long commitNanos() {
+        return commits.longestNanos();
     }
 
     boolean hasEnded() {
@@ -220,7 +227,7 @@ final class Leadership {
         }
         if (!ended) {
             perform(
-                    random.nextInt(TURNS_FOR_EACH_RELAY) > 0
+                    world.pace.steady() || random.nextInt(TURNS_FOR_EACH_RELAY) > 0
                             ? engine.turn(clock.nanos())
                             : random.nextBoolean() ? engine.fire(clock.nanos()) : engine.relay(clock.nanos()));
             wakeAt(Math.max(engine.nextTurnNanos(), clock.nanos() + Clock.MILLISECOND / 10));

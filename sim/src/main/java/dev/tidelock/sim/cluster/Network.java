@@ -13,6 +13,7 @@ final class Network {
     private record Way(int from, int to) {}
 
     private final Clock clock;
+    private final Pace pace;
     private final SplittableRandom random;
     private final Map<Integer, Shard> shards;
     private final Map<Way, Pipe> pipes = new HashMap<>();
@@ -20,8 +21,9 @@ final class Network {
     private double mishapChance;
     private long digest;
 
-    Network(Clock clock, SplittableRandom random, Map<Integer, Shard> shards) {
+    Network(Clock clock, Pace pace, SplittableRandom random, Map<Integer, Shard> shards) {
         this.clock = clock;
+        this.pace = pace;
         this.random = random;
         this.shards = shards;
     }
@@ -58,8 +60,16 @@ final class Network {
                     random.nextLong(random.nextBoolean() ? 20 * Clock.MILLISECOND : 500 * Clock.MILLISECOND), deliver);
         }
         if (random.nextDouble() >= mishapChance) {
-            pipes.computeIfAbsent(way, absent -> new Pipe(clock, random, (1 + random.nextLong(8)) * Clock.MILLISECOND))
-                    .send(deliver);
+            pipe(way).send(deliver);
         }
+    }
+
+    long roundTripNanos(int one, int other) {
+        return pipe(new Way(one, other)).longestNanos()
+                + pipe(new Way(other, one)).longestNanos();
+    }
+
+    private Pipe pipe(Way way) {
+        return pipes.computeIfAbsent(way, _ -> pace.pipe(clock, random, 8));
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Automaton;
 import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Step;
@@ -15,6 +16,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * state and what clients are waiting for, and counts whatever a round in doubt or a pledge holds as unavailable.
  */
 final class ProgressOracle {
+    /** A client's first request, a buffer's first item or place, or a cell's content. */
+    record Head(
+            int end, String client, long position, @Nullable Value value) {}
+
     private final World world;
     private final Map<Integer, PartStore> parts = new TreeMap<>();
     private final Set<String> inDoubt = new HashSet<>();
@@ -39,12 +45,23 @@ final class ProgressOracle {
     private final SetMultimap<String, String> clientsInDoubt = HashMultimap.create();
 
     ProgressOracle(World world, Set<Integer> side) {
+        this(world, side, true);
+    }
+
+    /** @param heedsDoubt false if every round can end, so that what rounds hold is only delayed */
+    ProgressOracle(World world, Set<Integer> side, boolean heedsDoubt) {
         this.world = world;
         for (int shard : side) {
             world.auditor
                     .saved(shard, world.operator.deployment())
                     .ifPresent(part -> parts.put(part.part().shard(), part));
         }
+        if (heedsDoubt) {
+            findDoubts();
+        }
+    }
+
+    private void findDoubts() {
         for (PartStore part : parts.values()) {
             part.pledges()
                     .forEach(pledge ->
@@ -68,25 +85,32 @@ final class ProgressOracle {
         return !inDoubt.isEmpty() || !clientsInDoubt.isEmpty();
     }
 
-    /** The ends of each enabled step that is found, one for each connected group of a region's fragments. */
+    /** The ends of each enabled step that is found, one for each group. */
     List<List<End>> enabledSteps() {
         List<List<End>> enabled = new ArrayList<>();
-        Set<Fragment> seen = new HashSet<>();
-        for (PartStore part : parts.values()) {
-            for (Fragment fragment : part.part().fragments()) {
-                if (seen.add(fragment)) {
-                    List<Fragment> group = connectedTo(fragment, seen);
-                    State state = new State(group);
-                    Step step = new Step();
-                    if (Automaton.of(group, state).next(step)) {
-                        enabled.add(IntStream.range(0, step.uses())
-                                .mapToObj(use -> state.ends.get(step.end(use)).end())
-                                .toList());
-                    }
-                }
+        for (State state : groups()) {
+            Step step = new Step();
+            if (Automaton.of(state.fragments, state).next(step)) {
+                enabled.add(IntStream.range(0, step.uses())
+                        .mapToObj(use -> state.ends.get(step.end(use)).end())
+                        .toList());
             }
         }
         return enabled;
+    }
+
+    /** Each connected group of a region's fragments. */
+    List<State> groups() {
+        List<State> groups = new ArrayList<>();
+        Set<Fragment> seen = Sets.newIdentityHashSet();
+        for (PartStore part : parts.values()) {
+            for (Fragment fragment : part.part().fragments()) {
+                if (seen.add(fragment)) {
+                    groups.add(new State(connectedTo(fragment, seen)));
+                }
+            }
+        }
+        return groups;
     }
 
     private List<Fragment> connectedTo(Fragment first, Set<Fragment> seen) {
@@ -141,10 +165,12 @@ final class ProgressOracle {
                         .orElse(null);
     }
 
-    private final class State implements Ends {
+    final class State implements Ends {
+        final List<Fragment> fragments;
         final List<EndStore> ends = new ArrayList<>();
 
         State(List<Fragment> fragments) {
+            this.fragments = fragments;
             for (Fragment fragment : fragments) {
                 fragment.ends()
                         .forEach(end -> ends.add(
@@ -198,8 +224,45 @@ final class ProgressOracle {
             return ends.get(index).content();
         }
 
-        /** The first item of each client that waits, or has a saved request. A take's is JSON null. */
+        /** What is first in each of an end's lanes. */
+        List<Head> heads(int index) {
+            EndStore stored = ends.get(index);
+            if (!ready(index)) {
+                return List.of();
+            }
+            if (stored.end().lossy()) {
+                return List.of(new Head(index, "", 0, null));
+            }
+            return switch (stored.end().kind()) {
+                case PUT, TAKE -> {
+                    Map<String, Long> nextSeqs = new HashMap<>();
+                    stored.ledgers().forEach(ledger -> nextSeqs.put(ledger.client(), ledger.nextSeq()));
+                    yield waitingClients(stored).entrySet().stream()
+                            .map(first -> new Head(
+                                    index, first.getKey(), nextSeqs.getOrDefault(first.getKey(), 1L), first.getValue()))
+                            .filter(this::hasBeenSent)
+                            .toList();
+                }
+                case PUSH -> List.of(new Head(index, "", stored.items().end(), null));
+                case POP -> List.of(new Head(index, "", stored.items().start(), head(stored)));
+                case CELL -> List.of(new Head(index, "", 0, stored.content()));
+            };
+        }
+
+        /** A client may be waiting only to hear the outcome of the request before. */
+        private boolean hasBeenSent(Head request) {
+            return world.clients.stream()
+                    .noneMatch(client -> client.name().equals(request.client())
+                            && client.isWaiting()
+                            && client.firstWaitingSeq() != request.position());
+        }
+
         private List<Value> waiting(EndStore port) {
+            return List.copyOf(waitingClients(port).values());
+        }
+
+        /** The first item of each client that waits, or has a saved request. A take's is JSON null. */
+        private Map<String, Value> waitingClients(EndStore port) {
             Map<String, Value> first = new LinkedHashMap<>();
             for (Client client : world.clients) {
                 if (client.port.name().equals(port.end().name()) && client.isWaiting()) {
@@ -213,7 +276,7 @@ final class ProgressOracle {
                 }
             }
             first.keySet().removeAll(clientsInDoubt.get(port.end().name()));
-            return List.copyOf(first.values());
+            return first;
         }
     }
 }

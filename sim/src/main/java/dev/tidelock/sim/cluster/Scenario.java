@@ -43,6 +43,21 @@ record Scenario(Connector connector, Plan plan) {
             .map(Scenario::compile)
             .toList();
 
+    private static final List<Connector> CONTESTED = Stream.of(
+                    "(a, b, c, out) { sync(a, out) sync(b, m) sync(c, m) sync(m, out) }",
+                    "(a, b, x, y) { xrouter(a, x, y) xrouter(b, x, y) }",
+                    "(a, b, c, x, y) { sync(a, x) sync(b, y) sync(c, x) sync(c, y) }",
+                    "(a, b, c, x, y, z) { sync(a, x) sync(a, y) sync(b, y) sync(b, z) sync(c, z) sync(c, x) }",
+                    "(a, b, c, x, y) { xrouter(a, x, l) xrouter(b, y, r) syncdrain(l, c) syncdrain(r, c) }",
+                    "(in, x, y) { shiftlossyfifo1(in, m) xrouter(m, x, y) }",
+                    "(in, go, out) { variable(in, v) sync(v, out) syncdrain(out, go) }",
+                    "(in, p, q, x, y) { lossy(in, a) lossy(in, b) sync(a, p) sync(a, q) sync(b, x) sync(b, y) }",
+                    "(in, x, y, z) { lossy(in, a) xrouter(a, x, y) lossy(in, z) }",
+                    "(hi, lo, near, out) { prioritymerger(hi, lo, m) sync(m, out) sync(near, out) }",
+                    "(in, lo, x, out) { filter<\"value % 2 == 0\">(in, x) filter<\"value % 2 == 1\">(in, hi) prioritymerger(hi, lo, out) }")
+            .map(Scenario::compile)
+            .toList();
+
     /** A large buffer that starts nearly full, so that its coordinator counts on credit that has yet to arrive. */
     private static final Scenario BACKLOG = placed(
             new ConnectorBuilder()
@@ -80,6 +95,23 @@ record Scenario(Connector connector, Plan plan) {
     private static final Scenario BROADCAST = placed(
             compile("(in, x, y, z) { lossy(in, x) lossy(in, y) sync(in, r) lossy(r, z) }"),
             Map.of("in", 0, "x", 1, "y", 2, "r", 3, "z", 4));
+
+    /** A writer beside the reader could have every take before the root, where its rivals meet, has heard of it. */
+    private static final Scenario FAR_RIVALS = placed(
+            compile("(near, a, b, out) { fifo<64>(near, out) sync(a, m) sync(b, m) sync(m, out) }"),
+            Map.of("m", 0, "near", 1, "out", 1, "a", 2, "b", 3));
+
+    /** Half of them have steps at several heights of the tree that compete for ends, or that rely on several absences. */
+    static Scenario drawContested(SplittableRandom random) {
+        if (random.nextBoolean()) {
+            return draw(random);
+        }
+        if (random.nextInt(8) == 0) {
+            return FAR_RIVALS;
+        }
+        Connector connector = CONTESTED.get(random.nextInt(CONTESTED.size()));
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
 
     static Scenario draw(SplittableRandom random) {
         if (random.nextInt(25) == 0) {

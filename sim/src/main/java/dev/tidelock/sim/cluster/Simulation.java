@@ -27,6 +27,8 @@ public final class Simulation {
     /** Promise 5 gives a part 2 s to run again. */
     private static final long SETTLE_NANOS = 2 * SECOND;
 
+    private static final int LOOKS_AT_THE_BOUND = 300;
+
     /**
      * What a run that broke no promise did.
      *
@@ -39,10 +41,10 @@ public final class Simulation {
     private final Scenario scenario;
     private final World world;
 
-    private Simulation(Scenario scenario, SplittableRandom random) {
+    private Simulation(Scenario scenario, Pace pace, SplittableRandom random) {
         this.random = random;
         this.scenario = scenario;
-        this.world = new World(scenario, random.split());
+        this.world = new World(scenario, pace, random.split());
         for (Connector.Port port : scenario.ports()) {
             for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
                 world.clients.add(new Client(world, port, random.split()));
@@ -52,22 +54,28 @@ public final class Simulation {
 
     /** Throws, naming the seed, if a promise or an invariant is broken. */
     public static Summary run(long seed) {
-        return run(seed, simulation -> simulation.runWithFaults(() -> {}));
+        return run(seed, Pace.ERRATIC, simulation -> simulation.runWithFaults(() -> {}));
     }
 
     /** As {@link #run}, with a {@link Restorer} among the faults. */
     static Summary runWithRestores(long seed, boolean holds) {
         return run(
                 seed,
+                Pace.ERRATIC,
                 simulation -> simulation.runWithFaults(
                         new Restorer(simulation.world, simulation.random.split(), holds)::stop));
     }
 
-    private static Summary run(long seed, Function<Simulation, Summary> course) {
+    /** A run under steady load that holds each step to the {@link WaitBound}. The seed scales its delays by 1, 10 or 100. */
+    public static Summary runTimed(long seed) {
+        return run(seed, new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true), Simulation::runWithinBound);
+    }
+
+    private static Summary run(long seed, Pace pace, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
-        Scenario scenario = Scenario.draw(random.split());
+        Scenario scenario = pace.steady() ? Scenario.drawContested(random.split()) : Scenario.draw(random.split());
         try {
-            return course.apply(new Simulation(scenario, random));
+            return course.apply(new Simulation(scenario, pace, random));
         } catch (RuntimeException e) {
             throw new AssertionError("seed " + seed + " fails: " + scenario, e);
         }
@@ -81,7 +89,7 @@ public final class Simulation {
      */
     static Optional<Summary> runWithOneFall(
             Scenario scenario, long seed, boolean moving, int moment, long lingerNanos) {
-        Simulation simulation = new Simulation(scenario, new SplittableRandom(seed));
+        Simulation simulation = new Simulation(scenario, Pace.ERRATIC, new SplittableRandom(seed));
         World world = simulation.world;
         world.tripwire.arm(moment, lingerNanos);
         world.clients.forEach(client -> client.issue(5));
@@ -124,8 +132,35 @@ public final class Simulation {
         return finish();
     }
 
+    /** The bound must hold at first, after a burst of faults, on each side of a partition, and after that has healed. */
+    private Summary runWithinBound() {
+        world.clients.forEach(
+                client -> client.issue(random.nextInt(5) == 0 ? random.nextInt(4) : Integer.MAX_VALUE / 2));
+        checkBound(List.of(world.shards.keySet()));
+        Nemesis nemesis = new Nemesis(world, random.split(), scenario);
+        world.clock.runFor(random.nextLong(SECOND));
+        nemesis.stop();
+        awaitOperator();
+        checkBound(nemesis.partition());
+        world.network.heal();
+        checkBound(List.of(world.shards.keySet()));
+        return new Summary(world.network.digest(), true, world.counters());
+    }
+
+    private void checkBound(List<Set<Integer>> sides) {
+        List<WaitBound> bounds =
+                sides.stream().map(side -> new WaitBound(world, side)).toList();
+        long stepNanos = 2 * Clock.MILLISECOND * world.pace.scale();
+        // A fault adds the time to notice it, and to mend the tree.
+        world.clock.runFor(SETTLE_NANOS + 20L * world.shards.size() * stepNanos);
+        for (int look = 0; look < LOOKS_AT_THE_BOUND; look++) {
+            bounds.forEach(WaitBound::check);
+            world.clock.runFor(stepNanos);
+        }
+    }
+
     private void awaitOperator() {
-        long deadlineNanos = world.clock.nanos() + 2 * SETTLE_NANOS;
+        long deadlineNanos = world.clock.nanos() + 2 * SETTLE_NANOS * world.pace.scale();
         while (world.operator.isBusy()) {
             checkState(world.clock.nanos() < deadlineNanos, "a redeploy or a move does not end after healing");
             world.clock.runFor(SECOND / 50);

@@ -22,6 +22,7 @@ final class World {
     final Auditor auditor = new Auditor(chunks);
     final Vigil vigil = new Vigil(this);
     final Tripwire tripwire = new Tripwire(this);
+    final Pace pace;
     final Network network;
     final ChunkDisk disk;
     final Operator operator;
@@ -35,9 +36,10 @@ final class World {
     private int names;
 
     /** Returns once the connector is deployed. */
-    World(Scenario scenario, SplittableRandom random) {
+    World(Scenario scenario, Pace pace, SplittableRandom random) {
+        this.pace = pace;
         this.random = random;
-        this.network = new Network(clock, random.split(), shards);
+        this.network = new Network(clock, pace, random.split(), shards);
         this.disk = new ChunkDisk(this, random.split());
         this.operator = new Operator(this, scenario, random.split());
         operator.deploy();

@@ -4,7 +4,6 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.TracedStep;
@@ -261,11 +260,10 @@ class ChurnTest {
                 roundTripMillis);
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @ParameterizedTest
     @CsvSource({"poll=0 near=0 far=1, 500", "poll=1 near=1 far=0, 220"})
-    void evenIfItsStepTakesLongerThanATakeMayStay(String placement, int roundTripMillis) {
-        assumeThat(servedByPolls(MERGER, placement, 0, roundTripMillis)).contains("far");
+    void howeverFarTheWriterIs(String placement, int roundTripMillis) {
+        assertThat(servedByPolls(MERGER, placement, 0, roundTripMillis)).contains("far");
     }
 
     @ParameterizedTest
@@ -275,10 +273,9 @@ class ChurnTest {
                 .isLessThan(1000);
     }
 
-    /** Expected to fail, as the README's known issues say. */
     @Test
-    void evenIfItsTakesKeepTheWriterInRoundsThatComeTooLate() {
-        assumeThat(longestGapOfEagerPoller("lossy", 50, 150)).isLessThan(3000);
+    void evenIfItsTimeoutIsFarShorterThanTheRoundTrip() {
+        assertThat(longestGapOfEagerPoller("lossy", 50, 150)).isLessThan(3000);
     }
 
     /** Nobody reads behind a lossy. */

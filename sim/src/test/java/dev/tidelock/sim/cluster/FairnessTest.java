@@ -81,7 +81,7 @@ class FairnessTest {
             IntStream.range(0, 4).forEach(index -> busy.get(index).keepOpen(index < 2 ? window : 4 * window));
             wide.keepOpen(1);
         });
-        assertThat(cluster.count("claims")).isPositive();
+        assertThat(cluster.count("watches")).isPositive();
         assertThat(wide.longestGapMillis(0)).isLessThan(200);
         assertThat(busy)
                 .allSatisfy(service -> assertThat(service.longestGapMillis(0)).isLessThan(100));

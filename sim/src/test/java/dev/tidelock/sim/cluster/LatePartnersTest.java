@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A request that outstays its timeout for one partner completes with none that came after that timeout. */
+/** Across a cut, a request that has timed out waits for its verdict. It meets the partners that come before that, and no others. */
 class LatePartnersTest {
     private static final String MERGER = "(near, far, out) { sync(near, out) sync(far, out) }";
     private static final String PRIORITY = "(high, low, out) { prioritymerger(high, low, out) }";
@@ -21,40 +22,56 @@ class LatePartnersTest {
         "sync, out=0 near=0 far=1, 500, 0",
         "sync, out=0 near=0 far=1, 500, 50",
         "fifo<4>, out=0 near=0 far=1, 500, 0",
-        "fifo<4>, out=1 near=1 far=0, 300, 0"
+        "fifo<4>, out=1 near=1 far=0, 300, 0",
+        "variable, out=0 near=0 far=1, 500, 0",
+        "variable, out=1 near=1 far=0, 900, 0"
     })
-    void aTakeThatStaysInVainGetsNoLaterItem(String way, String placement, int roundTripMillis, int timeoutMillis) {
+    void aTakeIsNotRefusedWhileAFarWriterWaits(String way, String placement, int roundTripMillis, int timeoutMillis) {
         Lockstep cluster = new Lockstep(MERGER.replace("sync(near", way + "(near"), placement);
         Service reader = cluster.open("out");
-        Service near = cluster.open("near");
         cluster.spread(roundTripMillis);
         cluster.open("far").put(item(1));
-        cluster.run(1000);
+        cluster.run(2000);
 
         reader.poll(timeoutMillis);
-        cluster.run(timeoutMillis + 20);
-        near.put(item(2));
-        cluster.run(1000);
+        cluster.run(3000);
 
-        assertThat(reader.hears()).containsExactly("1 refused");
+        assertThat(reader.hears()).containsExactly("1 completed");
+        assertThat(reader.taken).containsExactly(item(1));
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void norAValueThatACellGotLater() {
-        Lockstep cluster = new Lockstep(MERGER.replace("sync(near", "variable(near"), "out=0 near=0 far=1");
+    @ParameterizedTest
+    @CsvSource({"sync, in=0 m=0 out=1", "sync, in=1 m=1 out=0", "lossy, in=0 m=0 out=1", "lossy, in=1 m=1 out=0"})
+    void norWhileAFarCellHasAValue(String channel, String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { variable(in, m) %s(m, out) }".formatted(channel), placement);
         Service reader = cluster.open("out");
-        Service near = cluster.open("near");
-        cluster.spread(500);
-        cluster.open("far").put(item(1));
-        cluster.run(1000);
+        Service writer = cluster.open("in");
+        cluster.spread(40);
 
-        reader.poll(0);
-        cluster.run(20);
-        near.put(item(2));
-        cluster.run(1000);
+        for (int value = 1; value <= 3; value++) {
+            writer.put(item(value));
+            cluster.run(500);
+            reader.poll(0);
+            cluster.run(500);
+        }
 
-        assumeThat(reader.taken).doesNotContain(item(2));
+        assertThat(reader.taken).containsExactly(item(1), item(2), item(3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100", "30, 100", "30, 240"})
+    void twoFarClientsThatPollMeet(int timeoutMillis, int roundTripMillis) {
+        Lockstep cluster =
+                new Lockstep("(in, out, spare) { sync(in, m) sync(spare, m) sync(m, out) }", "m=0 in=1 out=2 spare=3");
+        Service writer = cluster.open("in");
+        Service reader = cluster.open("out");
+        cluster.spread(roundTripMillis);
+        cluster.run(roundTripMillis / 2, () -> writer.poll(timeoutMillis));
+        long startMillis = cluster.millis();
+
+        cluster.run(10_000, () -> Stream.of(writer, reader).forEach(client -> client.poll(timeoutMillis)));
+
+        assertThat(reader.longestGapMillis(startMillis)).isLessThan(6L * roundTripMillis);
     }
 
     /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
@@ -130,10 +147,9 @@ class LatePartnersTest {
         assertThat(takenBesideALaterReader(false)).containsExactly(item(1));
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void norDoALaterReaderAndWriterTogether() {
-        assumeThat(takenBesideALaterReader(true)).containsExactly(item(1));
+        assertThat(takenBesideALaterReader(true)).containsExactly(item(1));
     }
 
     private static List<Value> takenBesideALaterReader(boolean andWriter) {
@@ -166,11 +182,10 @@ class LatePartnersTest {
                 .isLessThan(2000);
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @ParameterizedTest
     @CsvSource({"high=0 low=0 out=1, 30, 0", "high=0 low=0 out=1, 30, 30", "high=1 low=0 out=0, 0, 5000"})
     void howeverBriefAndWhereverTheyAre(String placement, int putMillis, int takeMillis) {
-        assumeThat(longestGapMillis(placement, 100, putMillis, takeMillis)).isLessThan(2000);
+        assertThat(longestGapMillis(placement, 100, putMillis, takeMillis)).isLessThan(2000);
     }
 
     private static long longestGapMillis(String placement, int roundTripMillis, int putMillis, int takeMillis) {
@@ -190,31 +205,9 @@ class LatePartnersTest {
         return reader.longestGapMillis(startMillis);
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void aPutThatLingersGoesToNoLaterReader() {
-        Lockstep cluster = new Lockstep(PRIORITY, "high=1 low=0 out=0");
-        Service urgent = cluster.open("high");
-        Service reader = cluster.open("out");
-        cluster.spread(100);
-        cluster.run(500);
-        // A share misses this put, and so the port lingers.
-        urgent.poll(60);
-        cluster.run(70);
-        reader.poll(0);
-        cluster.run(300);
-
-        urgent.poll(30);
-        cluster.run(100);
-        reader.take();
-        cluster.run(1000);
-
-        assumeThat(reader.taken).isEmpty();
-    }
-
-    /** The port is reserved for a put that has just gone. */
+    /** The port is lent for a put that has just gone. The verdict is given after half a round trip. */
     @ParameterizedTest
-    @ValueSource(ints = {10, 60})
+    @ValueSource(ints = {45, 60})
     void aHigherFragmentBringsItNoLaterItem(int delayMillis) {
         Lockstep cluster = new Lockstep(MERGER, "near=0 far=0 out=1");
         Service reader = cluster.open("out");
@@ -246,7 +239,8 @@ class LatePartnersTest {
 
         far.session.close();
         writer.poll(0);
-        cluster.run(20);
+        // The round takes one round trip to fall short, and one to let go.
+        cluster.run(220);
         near.take();
         cluster.run(1000);
 

@@ -267,6 +267,10 @@ final class Lockstep {
         host(other).detours.put(one, roundTripMillis / 2);
     }
 
+    void setPatience(long patienceMillis) {
+        hosts.values().forEach(host -> host.machine.patienceNanos = patienceMillis * Clock.MILLISECOND);
+    }
+
     Host hostOf(String port) {
         return host(shardOf(port));
     }

@@ -69,6 +69,16 @@ class NearStepsTest {
         assertThatThrownBy(() -> assertThat(starved).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
+    @Test
+    void thatTakesAsMuchPatience() {
+        assertThat(starved(BUFFERS, List.of("0", "1", "2"), 4000, 5000)).isEmpty();
+    }
+
+    @Test
+    void withoutPatienceItWaitsAsLongAsItsRivalsGoOn() {
+        assertThat(starved(BUFFERS, List.of("0", "1", "2"), 300, 0)).isPresent();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1500, 2900, 8000})
     void aBufferWithASlowReaderDoesNotSetThePaceOfTheOther(int restMillis) {
@@ -120,7 +130,13 @@ class NearStepsTest {
     }
 
     private static Optional<String> starved(Shape shape, List<String> shards, int roundTripMillis) {
+        return starved(shape, shards, roundTripMillis, Machine.NONE.patienceNanos() / Clock.MILLISECOND);
+    }
+
+    private static Optional<String> starved(
+            Shape shape, List<String> shards, int roundTripMillis, long patienceMillis) {
         Lockstep cluster = shape.deploy(shards, roundTripMillis);
+        cluster.setPatience(patienceMillis);
         List<Service> rivals = shape.rivals().stream().map(cluster::open).toList();
         Service near = cluster.open("near");
         long boundMillis = 1000 + 12L * roundTripMillis;

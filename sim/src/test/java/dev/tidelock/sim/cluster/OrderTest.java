@@ -296,14 +296,13 @@ class OrderTest {
         return reader.taken;
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void aNearWriterPassesNoOlderOnesThatMeetElsewhere() {
         Lockstep cluster = new Lockstep(
                 "(a, b, c, out) { sync(a, m) sync(b, m) sync(m, out) sync(c, out) }", "a=5 b=1 c=2 m=4 out=2");
         putInTurn(cluster, "a", "a", "a", "c", "a", "a", "c");
 
-        assumeThat(takeAll(cluster, 7)).containsExactly(1, 2, 3, 4, 5, 6, 7);
+        assertThat(takeAll(cluster, 7)).containsExactly(1, 2, 3, 4, 5, 6, 7);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts, the order of seqs, repeats and done, at a port that votes across a cut and at one that does not. */
@@ -188,7 +189,7 @@ class OutcomesTest {
         cluster.runUntil(50, () -> cluster.count("rounds") == 1);
         cluster.hostOf("out").paused = true;
         cluster.run(350);
-        assertThat(in.hears()).containsExactly("1 unknown");
+        assertThat(in.hears()).isEmpty();
 
         Service resumed = cluster.resume("in", "in-client");
         assertThat(resumed.hears()).isEmpty();
@@ -197,6 +198,36 @@ class OutcomesTest {
         assertThat(resumed.hears()).containsExactly("opened at 2 after done 0");
         resumed.put(ONE);
         assertThat(resumed.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void aTakeInDoubtEndsAsUnknownOnceItsCoordinatorIsSuspected() {
+        Lockstep cluster = new Lockstep(PIPE, CUT);
+        Service out = cluster.open("out");
+        cluster.open("in").put(ONE);
+        out.session.take(1, TIMEOUT_NANOS);
+        cluster.runUntil(50, () -> cluster.count("prepares") == 1);
+
+        cluster.hostOf("in").paused = true;
+        cluster.run(1000);
+
+        assertThat(out.hears()).containsExactly("1 unknown");
+    }
+
+    /** A coordinator gives its round up instead, and so can refuse. */
+    @ParameterizedTest
+    @CsvSource({"in=0 other=2 out=1, 1 unknown", "in=0 other=0 out=1, 1 refused"})
+    void aPutInARoundIsAnsweredOnceTheOtherSideIsSuspected(String placement, String answer) {
+        Lockstep cluster = new Lockstep("(in, other, out) { sync(in, out) sync(other, out) }", placement);
+        Service in = cluster.open("in");
+        cluster.open("out").take();
+        in.session.put(1, ONE, TIMEOUT_NANOS);
+        cluster.runUntil(50, () -> cluster.count("prepares") == 1);
+
+        cluster.hostOf("out").paused = true;
+        cluster.run(1000);
+
+        assertThat(in.hears()).containsExactly(answer);
     }
 
     @Test

@@ -129,6 +129,7 @@ class PledgesTest {
 
         Service writer = cluster.open("a", "writer");
         writer.session.put(21, Service.item(21), 0);
+        cluster.run(INTRODUCTION_MILLIS);
 
         assertThat(writer.hears()).endsWith("21 refused");
     }
@@ -172,6 +173,7 @@ class PledgesTest {
 
         Service writer = cluster.open("a", "writer");
         writer.session.put(21, Service.item(0), 0);
+        cluster.run(INTRODUCTION_MILLIS);
 
         assertThat(writer.hears()).endsWith("21 refused");
     }

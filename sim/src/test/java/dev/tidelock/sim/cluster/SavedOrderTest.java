@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,15 +153,9 @@ class SavedOrderTest {
         repeat("b", 3, SECOND);
     }
 
-    /** The reader's fragment is the root. Any other can serve a near writer out of turn with no fault, as {@link OrderTest} shows. */
     private static String placement(SplittableRandom random) {
-        List<Integer> unused = new ArrayList<>(IntStream.range(0, 6).boxed().toList());
-        Collections.shuffle(unused, random);
-        IntUnaryOperator beside = shard -> random.nextBoolean() ? shard : unused.removeLast();
-        int high = unused.removeLast();
-        int m = beside.applyAsInt(high);
-        return "a=%d b=%d c=%d m=%d high=%5$d low=%5$d out=%5$d"
-                .formatted(beside.applyAsInt(m), unused.removeLast(), unused.removeLast(), m, high);
+        return "a=%d b=%d c=%d m=%d high=%d low=%d out=%d"
+                .formatted(random.ints(7, 0, 6).boxed().toArray());
     }
 
     private void put(String port) {

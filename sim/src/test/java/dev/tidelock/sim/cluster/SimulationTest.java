@@ -38,6 +38,12 @@ class SimulationTest {
     }
 
     @Test
+    void stepsCompleteWithinTheBoundAtEveryScale() {
+        assertThat(Seeds.run(Simulation::runTimed, FIRST, SEEDS / 20).failures())
+                .isEmpty();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         LongStream.range(FIRST, FIRST + 100)
                 .parallel()

@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
@@ -31,11 +30,10 @@ class StarvationTest {
         assertThat(new Rivalry(seed).starved()).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void evenIfOnePartnerComesSeldomAndTheOtherIsInFarRounds() {
         Optional<String> starved = new Rivalry(4099).starved(180_000);
-        assertThatThrownBy(() -> assertThat(starved).isEmpty()).isInstanceOf(AssertionError.class);
+        assertThat(starved).isEmpty();
     }
 
     @Test
@@ -43,11 +41,10 @@ class StarvationTest {
         assertThat(starvedByChurn(Churn.SHAPES, SEEDS / 2)).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void notEvenIfALossyBranches() {
         List<String> starved = starvedByChurn(Churn.BRANCHING, SEEDS / 5);
-        assertThatThrownBy(() -> assertThat(starved).isEmpty()).isInstanceOf(AssertionError.class);
+        assertThat(starved).isEmpty();
     }
 
     private static List<String> starvedByChurn(List<String> shapes, long seeds) {

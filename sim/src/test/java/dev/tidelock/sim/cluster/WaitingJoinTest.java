@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Collections2;
 import java.util.List;
@@ -94,7 +93,6 @@ class WaitingJoinTest {
         assertThat(shareOfPace(setting, 300)).isGreaterThan(0.85);
     }
 
-    /** Gatherings cost a tenth here, whether or not buffers are awaited. */
     @ParameterizedTest
     @MethodSource("acrossShards")
     void theyKeepMostOfItIfTheJoinCrossesShards(Setting setting) {
@@ -109,12 +107,11 @@ class WaitingJoinTest {
         assertThat(refusals(setting, 200)).isZero();
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @ParameterizedTest
     @MethodSource("acrossShards")
     void evenIfTheJoinCrossesShards(Setting setting) {
         int refusals = refusals(setting, 0);
-        assertThatThrownBy(() -> assertThat(refusals).isZero()).isInstanceOf(AssertionError.class);
+        assertThat(refusals).isZero();
     }
 
     private static double shareOfPace(Setting setting, int restMillis) {

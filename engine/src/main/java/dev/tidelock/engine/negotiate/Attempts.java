@@ -1,0 +1,206 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.end.Custody;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.LiveEnd;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Decides, oldest first, what becomes of each enabled step that the {@link Planner} finds. A step fires if all its ends are held
+ * here. Otherwise it is an <i>attempt</i>: its ends are asked for, and withheld from younger steps. A step that a lower fragment
+ * can decide is left to that, unless this one {@linkplain Survey needs} one of its ends.
+ *
+ * <p>Nothing is kept of an attempt but its ends. Any news of one puts them all back into the search, which finds the oldest
+ * steps again. So attempts cannot wait for each other in a cycle, and none outlives its requests.
+ */
+final class Attempts {
+    private final View view;
+
+    /** Out of the search, and no reason either. */
+    private final BitSet withheld = new BitSet();
+
+    /** The ends of steps that are left to lower fragments. They are out of the search. */
+    private final BitSet left = new BitSet();
+
+    /** The ends of the attempts that have been found since the search began afresh. */
+    private final BitSet found = new BitSet();
+
+    /** Those, and the ends of earlier attempts that the search may yet find again. */
+    private final BitSet attempted = new BitSet();
+
+    /** How many places attempts need at each sink that is held here. Younger steps may have the rest. */
+    private final Map<Integer, Integer> owed = new HashMap<>(0);
+
+    private boolean outdated;
+    private boolean exhausted;
+    private boolean awaitsSearch;
+    private boolean hasFired;
+    private boolean lastWasOwn;
+    private boolean hasFiredOwn;
+
+    Attempts(View view) {
+        this.view = view;
+    }
+
+    boolean hides(int end) {
+        return withheld.get(end) || left.get(end);
+    }
+
+    boolean withholds(int end) {
+        return withheld.get(end) || (left.get(end) && view.holds(view.end(end)));
+    }
+
+    boolean isLeftBelow(int end) {
+        return left.get(end);
+    }
+
+    boolean isAttempted(int end) {
+        return attempted.get(end);
+    }
+
+    IntStream attemptedEnds() {
+        return attempted.stream();
+    }
+
+    /** Whether the last search found no step, though it had every end that is within reach. */
+    boolean isAtRest() {
+        return exhausted && withheld.isEmpty() && left.isEmpty();
+    }
+
+    void noteNews(int end) {
+        exhausted = false;
+        outdated |= hides(end) || found.get(end);
+    }
+
+    /** What decided the fate of earlier steps has changed. */
+    void reconsider() {
+        outdated = true;
+    }
+
+    /** To be called before steps are planned. Slow searches go on until one has fired, or news could keep them at the oldest step. */
+    void beginPass() {
+        hasFiredOwn = false;
+        exhausted = false;
+        if (outdated && (hasFired || !awaitsSearch)) {
+            outdated = false;
+            hasFired = false;
+            withheld.or(left);
+            withheld.stream().forEach(view::wake);
+            withheld.clear();
+            left.clear();
+            found.clear();
+            owed.clear();
+        }
+    }
+
+    /** The finder has no step, or none yet. */
+    void noteNoStep() {
+        awaitsSearch = view.finder.isSearching();
+        exhausted = !awaitsSearch && !outdated;
+        if (exhausted) {
+            attempted.and(found);
+        }
+    }
+
+    /** Whether another pass is due, though no more news comes. */
+    boolean isDue() {
+        return outdated && !awaitsSearch;
+    }
+
+    /** Returns whether the step is to fire now. If not, the search will not find it again until there is news. */
+    boolean admit(Step step) {
+        view.scope.learnFrom(step);
+        boolean held = true;
+        for (int index = 0; index < step.size(); index++) {
+            held &= view.holds(view.end(step.involved(index)));
+        }
+        if (held && !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle()) {
+            hasFired = true;
+            return true;
+        }
+        lastWasOwn = view.scope.isOwn(step);
+        if (!lastWasOwn && !isToBeDecidedHere(step, held)) {
+            leave(step);
+            return false;
+        }
+        int[] taken = uses(step)
+                .filter(end -> isOwed(end) || view.waits.keepsFrom(step, end))
+                .toArray();
+        if (taken.length > 0) {
+            IntStream.of(taken).forEach(withheld::set);
+            ask(step);
+            return false;
+        }
+        if (!held) {
+            attempt(step);
+            return false;
+        }
+        ends(step).filter(end -> !found.get(end)).forEach(attempted::clear);
+        hasFiredOwn |= lastWasOwn;
+        hasFired = true;
+        return true;
+    }
+
+    /** The step that was last admitted has joined a round. */
+    void noteRound(List<Hold> holds, long round) {
+        if (lastWasOwn && view.scope.hasShared()) {
+            for (Hold hold : holds) {
+                if (hold.end() instanceof MirrorEnd mirror) {
+                    mirror.ownRound = round;
+                }
+            }
+        }
+    }
+
+    /**
+     * An own step may have ended the need, so after one the survey must confirm it before more is asked for. Ends that own rounds hold
+     * are of no use to a lower fragment, and an attempt that has begun is carried through.
+     */
+    private boolean isToBeDecidedHere(Step lower, boolean held) {
+        return ((held || !hasFiredOwn) && ends(lower).anyMatch(view.survey::needs))
+                || ends(lower).allMatch(end -> attempted.get(end) || view.survey.isInOwnRound(end));
+    }
+
+    private boolean isOwed(int index) {
+        LiveEnd end = view.end(index);
+        return owed.containsKey(index) && end.free - end.reserved <= owed.get(index);
+    }
+
+    private void leave(Step step) {
+        uses(step).forEach(left::set);
+        ends(step).filter(end -> view.end(end).custody == Custody.HERE).forEach(left::set);
+    }
+
+    private void ask(Step step) {
+        ends(step).forEach(found::set);
+        attempted.or(found);
+    }
+
+    private void attempt(Step step) {
+        ask(step);
+        uses(step).forEach(index -> {
+            LiveEnd end = view.end(index);
+            if (!end.kind().sink() || !view.holds(end)) {
+                withheld.set(index);
+            } else if (!end.definition.lossy()) {
+                owed.merge(index, 1, Integer::sum);
+            }
+        });
+        if (uses(step).noneMatch(withheld::get)) {
+            uses(step).forEach(withheld::set);
+        }
+    }
+
+    private static IntStream uses(Step step) {
+        return IntStream.range(0, step.uses()).map(step::end);
+    }
+
+    private static IntStream ends(Step step) {
+        return IntStream.range(0, step.size()).map(step::involved);
+    }
+}

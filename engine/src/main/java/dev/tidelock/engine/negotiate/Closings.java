@@ -1,0 +1,272 @@
+package dev.tidelock.engine.negotiate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Prospects;
+import dev.tidelock.engine.commit.Coordinator;
+import dev.tidelock.engine.end.Custody;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.model.Value;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the verdicts on requests that have timed out. The holder of a port dismisses one when no step could serve it, whoever holds
+ * the step's other ends. If its steps are only ruled out by rivals, the root does so, since no other fragment may see them all.
+ * Either way no round that is planned later counts on it, so none falls short.
+ */
+final class Closings {
+    /** Besides one for each absence, since each try may meet a request at one more port. */
+    private static final int MOST_SPOILT_TRIES = 2;
+
+    /** A lane's first closing request. */
+    private static final class Closing {
+        final long position;
+
+        /** When it was heard of. */
+        final long ticket;
+
+        /** The count of the port's past reasons at which the rounds that it came against are over. */
+        final int reasons;
+
+        int spoiltTries;
+        boolean isGivenUp;
+
+        Closing(Lane lane) {
+            position = lane.position();
+            ticket = lane.end.region.context.ticket();
+            reasons = lane.end.pastReasons + lane.end.reasons;
+        }
+    }
+
+    private final Negotiation negotiation;
+    private final Region region;
+    private final Coordinator coordinator;
+    private final Chore judge;
+    private final SequencedMap<Lane, Closing> closing = new LinkedHashMap<>(0);
+    private final Set<Lane> untold = new LinkedHashSet<>(0);
+
+    Closings(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
+        this.coordinator = negotiation.commit.coordinator;
+        this.judge = new Chore(region.context.sweeping::add, this::judge);
+    }
+
+    /** The lane is closing. If it has had a verdict, its request may have been repeated since, and has it again. */
+    void add(Lane lane) {
+        if (lane.dismissedLimit() > lane.position()) {
+            untold.add(lane);
+        }
+        Closing known = closing.get(lane);
+        if (known == null || known.position != lane.position()) {
+            closing.put(lane, new Closing(lane));
+        }
+        judge.schedule();
+    }
+
+    /** The home ignores a verdict that comes after a higher fragment has got the port. */
+    void noteLoan(MirrorEnd port) {
+        for (Lane lane : port.lanes()) {
+            if (lane.isClosing()) {
+                if (port.custody == Custody.ABOVE) {
+                    lane.dismiss(lane.position());
+                }
+                add(lane);
+            }
+        }
+    }
+
+    void notePieces() {
+        closing.keySet().removeIf(lane -> !lane.end.piece.isOwn());
+        negotiation
+                .subtree
+                .mirrorEnds()
+                .flatMap(end -> end.lanes().stream())
+                .filter(Lane::isClosing)
+                .forEach(this::add);
+    }
+
+    /**
+     * A round that relied on absences has fallen short, with these holds. If the requests that spoil it are served, as high puts are,
+     * that can go on for ever. So a closing request has only a few such tries.
+     */
+    void noteSpoilt(List<Hold> holds) {
+        long absences = holds.stream()
+                .filter(hold -> hold.role() == Hold.Role.REASON)
+                .map(Hold::end)
+                .distinct()
+                .count();
+        holds.stream()
+                .map(Hold::lane)
+                .filter(Objects::nonNull)
+                .distinct()
+                .filter(lane -> lane.isClosing() && lane.end.viewIndex >= 0)
+                .forEach(lane -> {
+                    add(lane);
+                    Closing request = requireNonNull(closing.get(lane));
+                    request.isGivenUp |= ++request.spoiltTries >= MOST_SPOILT_TRIES + absences;
+                });
+    }
+
+    /** To be called before steps are planned. */
+    void beginPass() {
+        if (!closing.isEmpty()) {
+            closing.entrySet().stream()
+                    .filter(entry -> entry.getValue().isGivenUp && entry.getValue().position == entry.getKey().cursor)
+                    .map(Map.Entry::getKey)
+                    .filter(Closings::isUndecided)
+                    .toList()
+                    .forEach(lane -> dismiss(lane, lane.closingLimit()));
+        }
+    }
+
+    /** To be called after steps are planned. */
+    void review() {
+        if (!closing.isEmpty()) {
+            judge.schedule();
+        }
+    }
+
+    private void judge() {
+        closing.keySet().removeIf(lane -> !lane.isClosing());
+        if (!closing.isEmpty() && negotiation.isPlanning()) {
+            judgeAll(negotiation.view());
+        }
+        tellHomes();
+    }
+
+    /** Those that must wait on go to the back, so that each has its turn if there is no time for all. */
+    private void judgeAll(View view) {
+        Patience limit = new WorkLimit(view);
+        boolean retrying = coordinator.isRetrying();
+        boolean first = true;
+        boolean dismissed = false;
+        for (Lane lane : List.copyOf(closing.keySet())) {
+            Closing request = requireNonNull(closing.remove(lane));
+            closing.put(lane, request);
+            if (!isUndecided(lane) || awaitsRound(lane, request, retrying)) {
+                continue;
+            }
+            long past = lane.cursor;
+            try {
+                while (past < Math.min(lane.closingLimit(), lane.limit()) && hasNoStep(view, lane, past, limit)) {
+                    past = lane.end.kind().source() ? past + 1 : lane.closingLimit();
+                }
+            } catch (Patience.RanOut _) {
+                // If one search is too long for a turn, the planner's must do.
+                boolean hopeless = first && lane.end.custody == Custody.HERE && view.attempts.isAtRest();
+                dismissed |= dismiss(lane, Math.max(past, lane.cursor + (hopeless ? 1 : 0)));
+                if (!first) {
+                    closing.putFirst(lane, request);
+                }
+                if (dismissed || (!first && view.attempts.isAtRest())) {
+                    region.schedule();
+                }
+                return;
+            }
+            dismissed |= dismiss(lane, past);
+            first = false;
+        }
+    }
+
+    /**
+     * A round may count on a take. And a request that has spoilt an absence stays until the step has been tried with it, or a
+     * client that polls could spoil every try.
+     */
+    private boolean awaitsRound(Lane lane, Closing request, boolean retrying) {
+        LiveEnd port = lane.end;
+        return port.free <= port.reserved
+                || port.isAmongFirst(port.reserved + port.unreserved, lane)
+                || (port.pastReasons - request.reasons < 0 && port.owner != null && region.reaches(port.owner.shard()))
+                || (retrying && port.reasonRounds > 0);
+    }
+
+    private boolean hasNoStep(View view, Lane lane, long index, Patience limit) {
+        LiveEnd port = lane.end;
+        boolean holds = port.custody == Custody.HERE;
+        boolean isRoot = negotiation.tree.parent() == Tree.NO_PARENT;
+        if (port.definition.lossy()) {
+            // Its home binds the takes, so any step that is under way may serve this one.
+            return holds && port.uses == 0 && !view.attempts.isAttempted(port.viewIndex);
+        }
+        if (!holds && !isRoot) {
+            return false;
+        }
+        Outlook outlook = new Outlook(view) {
+            @Override
+            public @Nullable Value item(int end, int choice) {
+                if (end != port.viewIndex) {
+                    return super.item(end, choice);
+                }
+                return choice == 0 ? lane.item(index) : null;
+            }
+        };
+        // What a round that fell short has held will be offered again.
+        long heardTicket = requireNonNull(closing.get(lane)).ticket;
+        IntPredicate expected = end -> view.end(end).broken || view.waits.isExpectedBack(end, heardTicket);
+        Prospects prospects = view.scope.prospects().given(outlook, expected, limit);
+        if (prospects.candidate(port.viewIndex, _ -> true).isEmpty()) {
+            return holds;
+        }
+        Optional<Prospects.Candidate> step = prospects.step(port.viewIndex, _ -> true);
+        if (step.isEmpty()) {
+            return isRoot && !view.attempts.isAttempted(port.viewIndex);
+        }
+        // The planner has passed it over, perhaps as too large.
+        return view.attempts.isAtRest()
+                && coordinator.isIdle()
+                && step.get().ends().stream().allMatch(end -> view.holds(view.end(end)) && !expected.test(end));
+    }
+
+    /** Whether its first free request is closing, and no round holds an earlier one. */
+    private static boolean isUndecided(Lane lane) {
+        return lane.isFree()
+                && lane.cursor < lane.closingLimit()
+                && lane.cursor == Math.max(lane.position(), lane.dismissedLimit());
+    }
+
+    private boolean dismiss(Lane lane, long limit) {
+        if (limit <= lane.cursor) {
+            return false;
+        }
+        if (!lane.end.piece.isOwn()) {
+            untold.add(lane);
+            negotiation.view().waits.expectBack(lane.end);
+        }
+        lane.dismiss(limit);
+        lane.end.changed();
+        return true;
+    }
+
+    private void tellHomes() {
+        Map<Piece, Messages.Loans.Builder> byHome = new LinkedHashMap<>();
+        for (Lane lane : untold) {
+            region.context.count(Counter.VERDICTS);
+            byHome.computeIfAbsent(
+                            lane.end.piece, home -> Messages.Loans.newBuilder().addAllRoute(home.route))
+                    .addVerdicts(Messages.Loans.Verdict.newBuilder()
+                            .setEnd(lane.end.index)
+                            .setLane(lane.id)
+                            .setLimit(lane.dismissedLimit()));
+        }
+        untold.clear();
+        byHome.values().forEach(loans -> negotiation.forward(loans.build()));
+    }
+}

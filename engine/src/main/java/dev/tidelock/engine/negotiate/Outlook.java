@@ -1,0 +1,54 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A view's ends as their homes have them, whoever holds or withholds them. It is for questions, and no step is planned on it. */
+class Outlook implements Ends {
+    final View view;
+
+    Outlook(View view) {
+        this.view = view;
+    }
+
+    /** Whether no fault or limit keeps the end from all steps. */
+    static boolean isInService(LiveEnd end) {
+        Chain owner = end.knownOwner();
+        return !end.isOutOfService() && (owner == null || end.region.reaches(owner.shard()));
+    }
+
+    @Override
+    public boolean ready(int end) {
+        return view.end(end).hasSupply() && isInService(view.end(end));
+    }
+
+    @Override
+    public boolean drops(int end) {
+        return view.drops(end);
+    }
+
+    /** What rounds make uncertain will be certain when they are over. */
+    @Override
+    public boolean certain(int index) {
+        LiveEnd end = view.end(index);
+        return isInService(end) && (end.isCertain() || end.knownOwner() != null);
+    }
+
+    @Override
+    public long since(int end) {
+        return view.since(end);
+    }
+
+    @Override
+    public @Nullable Value item(int end, int choice) {
+        return view.item(end, choice);
+    }
+
+    @Override
+    public @Nullable Value cell(int end) {
+        return view.cell(end);
+    }
+}

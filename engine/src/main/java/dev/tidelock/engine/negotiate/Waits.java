@@ -1,0 +1,325 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Prospects;
+import dev.tidelock.automaton.Step;
+import dev.tidelock.engine.end.Custody;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Helps a request whose partners never wait together, because younger steps use each as it comes. Once it has been passed at every
+ * end that it lacks, it waits for the rarest of them. When that is back, all are kept from younger steps: for as long as the others
+ * should take, and at most for the request's age or the host's patience, besides the round trips. After a wait in vain, the next
+ * comes when its age has doubled. This is best effort, and lies outside the bound on progress.
+ */
+final class Waits {
+    private static final int REVIEWS_IN_PATIENCE = 20;
+    private static final int ENDS_EXAMINED_AT_A_TIME = 16;
+
+    /** The request's end, two partners and a rival. With one partner, the oldest request is served anyway. */
+    private static final int FEWEST_ENDS = 4;
+
+    /** In times that a vote may take: for a loan, and for the rounds under way. */
+    private static final int VOTES_IN_A_WAIT = 2;
+
+    private final class Wait {
+        final Lane lane;
+        final long since;
+        final List<Integer> ends;
+        final long passedSince;
+
+        /** Of the ends at which the request has been passed. */
+        int rarest;
+
+        /** Whether the rarest end is back, or about to be. */
+        boolean keeps;
+
+        boolean hasDelayedStep;
+
+        Timers.Timer timer;
+
+        Wait(Lane lane, List<Integer> ends) {
+            this.lane = lane;
+            this.since = lane.since;
+            this.ends = ends;
+            this.passedSince = passedSince(lane);
+            this.rarest = findRarest();
+            this.timer = context.timers.after(2 * Math.max(age(lane), context.host.patienceNanos()), this::giveUp);
+        }
+
+        private int findRarest() {
+            long nowTicket = context.ticket();
+            return ends.stream()
+                    .filter(end -> view.end(end).usage.lastTicket() > passedSince)
+                    .max(Comparator.comparingLong(end -> view.end(end).usage.pauseNanos(nowTicket)))
+                    .orElseThrow();
+        }
+
+        void proceed() {
+            rarest = findRarest();
+            if (!lane.isFree()
+                    || lane.since > since
+                    || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE)
+                    || ends.stream().allMatch(Waits.this::isAtHand)) {
+                if (hasDelayedStep) {
+                    helped.add(lane.end);
+                }
+                end();
+            } else if (!keeps
+                    && (view.end(rarest).hasSupply()
+                            || view.end(rarest).usage.pauseNanos(context.ticket()) < roundTripsNanos())) {
+                context.count(Counter.WAITS);
+                keeps = true;
+                timer.cancel();
+                timer = context.timers.after(keepNanos(), this::giveUp);
+            }
+        }
+
+        private long keepNanos() {
+            long pauseNanos = ends.stream()
+                    .filter(end -> !isAtHand(end))
+                    .mapToLong(end -> view.end(end).usage.pauseNanos(context.ticket()))
+                    .max()
+                    .orElse(0);
+            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), context.host.patienceNanos()) + roundTripsNanos();
+        }
+
+        private long roundTripsNanos() {
+            return VOTES_IN_A_WAIT
+                    * ends.stream()
+                            .map(end -> view.end(end).piece)
+                            .filter(piece -> !piece.isOwn())
+                            .mapToLong(piece -> piece.votes.lateNanos())
+                            .max()
+                            .orElse(0);
+        }
+
+        private void giveUp() {
+            helped.remove(lane.end);
+            end();
+        }
+
+        private void end() {
+            timer.cancel();
+            ends.forEach(waits::remove);
+            long nowTicket = context.ticket();
+            pauses.put(lane.end, new Pause(nowTicket, nowTicket + (keeps ? age(lane) : 0)));
+            view.attempts.reconsider();
+            region.schedule();
+        }
+    }
+
+    /** When the last wait for a request was over, and when the next may begin. */
+    private record Pause(long fromTicket, long untilTicket) {}
+
+    private final Region region;
+    private final Context context;
+    private final View view;
+    private final Chore review;
+    private final boolean applies;
+
+    /** By each of their ends. */
+    private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
+
+    private final Map<LiveEnd, Pause> pauses = new HashMap<>(0);
+
+    /** The far ports whose clients may be about to ask again, and since when. */
+    private final Map<Integer, Long> expected = new HashMap<>(0);
+
+    /** The ends at which the last wait was needed and was not in vain. They are examined before every pass, and others now and then. */
+    private final Set<LiveEnd> helped = new LinkedHashSet<>(0);
+
+    private int nextExamined;
+
+    Waits(Region region, View view) {
+        this.region = region;
+        this.context = region.context;
+        this.view = view;
+        this.review = new Chore(
+                work -> context.timers.after(context.host.patienceNanos() / REVIEWS_IN_PATIENCE, work), this::review);
+        // Within one shard, a partner comes back with no delay that would keep it out of step with another.
+        boolean hasFarBuffers = region.part.isSpread
+                && view.ends()
+                                .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
+                                .count()
+                        > 1;
+        this.applies = view.size() >= FEWEST_ENDS && (region.coordinatesOthers() || hasFarBuffers);
+    }
+
+    boolean isIdle() {
+        return waits.isEmpty();
+    }
+
+    /** Those that must be held here. */
+    Stream<Integer> ends() {
+        return waits.entrySet().stream()
+                .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
+                .map(Map.Entry::getKey);
+    }
+
+    /** Whether the step must leave that end to an older request. Within one fragment, a request that has timed out waits for none. */
+    boolean keepsFrom(Step step, int end) {
+        Wait wait = waits.get(end);
+        if (wait == null || !wait.keeps) {
+            return false;
+        }
+        boolean local = true;
+        boolean closing = false;
+        for (int use = 0; use < step.uses(); use++) {
+            Lane lane = view.finder.lane(step.end(use), step.choice(use));
+            if (lane != null
+                    && (lane.equals(wait.lane)
+                            || (lane.since < wait.since && !wait.equals(waits.get(step.end(use)))))) {
+                return false;
+            }
+            local &= view.end(step.end(use)).piece.isOwn();
+            closing |= lane != null && lane.isClosing();
+        }
+        wait.hasDelayedStep |= !(local && closing);
+        return !(local && closing);
+    }
+
+    /**
+     * A request at that far port has been dismissed. A client that polls is now away for a round trip, so two of them might never be
+     * heard together. A request that lacks only such ports gets its verdict that much later.
+     */
+    void expectBack(LiveEnd port) {
+        int end = port.viewIndex;
+        if (context.host.patienceNanos() > 0 && !expected.containsKey(end)) {
+            expected.put(end, context.ticket());
+            context.timers.after(Math.min(port.piece.votes.lateNanos(), context.host.patienceNanos()), () -> {
+                expected.remove(end);
+                region.schedule();
+            });
+        }
+    }
+
+    /** Whether the port has been expected since before that ticket. */
+    boolean isExpectedBack(int end, long ticket) {
+        return expected.getOrDefault(end, Long.MAX_VALUE) < ticket;
+    }
+
+    /** To be called before steps are planned. */
+    void beginPass() {
+        if (!helped.isEmpty() && context.host.patienceNanos() > 0) {
+            examine(helped.stream()
+                    .map(LiveEnd::first)
+                    .filter(Objects::nonNull)
+                    .filter(this::isDue)
+                    .toList());
+        }
+        if (!waits.isEmpty()) {
+            waits.values().stream().distinct().toList().forEach(Wait::proceed);
+        }
+        if (applies && context.host.patienceNanos() > 0) {
+            review.schedule();
+        }
+    }
+
+    private boolean isAtHand(int index) {
+        LiveEnd end = view.end(index);
+        return end.hasSupply() && view.holds(end) && !end.isBlocked();
+    }
+
+    private long age(Lane lane) {
+        return context.ticket() - unservedSince(lane);
+    }
+
+    private void review() {
+        if (view.isDiscarded() || !region.part.isRunning()) {
+            return;
+        }
+        long latestUse =
+                view.ends().mapToLong(end -> end.usage.lastTicket()).max().orElse(0);
+        List<Lane> passed = new ArrayList<>();
+        for (int seen = 0; seen < view.size() && passed.size() < ENDS_EXAMINED_AT_A_TIME; seen++) {
+            nextExamined = (nextExamined + 1) % view.size();
+            Lane lane = view.end(nextExamined).first();
+            if (lane != null && isDue(lane) && latestUse > passedSince(lane)) {
+                passed.add(lane);
+            }
+        }
+        examine(passed);
+    }
+
+    private void examine(List<Lane> requests) {
+        try {
+            Patience limit = new WorkLimit(view);
+            requests.stream()
+                    .sorted(Comparator.comparingLong(lane -> lane.since))
+                    .forEach(lane -> stepFor(lane, limit).ifPresent(step -> begin(lane, step.ends())));
+        } catch (Patience.RanOut _) {
+            // The next review goes on with other ends.
+        }
+    }
+
+    private boolean isDue(Lane lane) {
+        LiveEnd end = lane.end;
+        Pause pause = pauses.get(end);
+        return !end.definition.lossy()
+                && end.custody != Custody.ABOVE
+                && !waits.containsKey(end.viewIndex)
+                && (pause == null || pause.fromTicket < unservedSince(lane) || pause.untilTicket <= context.ticket());
+    }
+
+    private static long unservedSince(Lane lane) {
+        return Math.max(lane.since, lane.end.usage.lastTicket());
+    }
+
+    /** A partner that has been used since then has passed the request. */
+    private long passedSince(Lane lane) {
+        Pause pause = pauses.get(lane.end);
+        return Math.max(unservedSince(lane), pause == null ? 0 : pause.fromTicket);
+    }
+
+    /** A lower fragment waits for its own steps, unless it is steps from here that pass them. */
+    private Optional<Prospects.Candidate> stepFor(Lane lane, Patience limit) {
+        long since = passedSince(lane);
+        return view.scope
+                .prospects()
+                .given(new Outlook(view), end -> hasPassed(view.end(end), since), limit)
+                .candidate(lane.end.viewIndex, _ -> true)
+                .filter(step -> step.ends().stream()
+                                .filter(end -> !view.end(end).definition.lossy())
+                                .count()
+                        >= FEWEST_ENDS - 1)
+                .filter(step -> step.ends().stream()
+                        .noneMatch(end -> waits.containsKey(end) || view.end(end).custody == Custody.ABOVE))
+                .filter(step -> step.ends().stream().anyMatch(end -> view.end(end).servedTicket > since)
+                        || view.scope.isOwn(step));
+    }
+
+    /** What is used behind a watch that still stands could not have served the request. */
+    private static boolean hasPassed(LiveEnd end, long sinceTicket) {
+        return end.usage.lastTicket() > sinceTicket
+                && Outlook.isInService(end)
+                && !(end instanceof MirrorEnd mirror && mirror.want == Messages.Loans.Want.WATCH_SIEVED);
+    }
+
+    private void begin(Lane lane, List<Integer> ends) {
+        if (ends.stream().anyMatch(end -> view.end(end).usage.lastTicket() > passedSince(lane))) {
+            Wait wait = new Wait(lane, ends);
+            ends.forEach(end -> waits.put(end, wait));
+            region.schedule();
+        }
+    }
+}

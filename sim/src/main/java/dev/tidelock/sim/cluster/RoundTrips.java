@@ -1,0 +1,69 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Prospects;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.Fragment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The tree of a connected group of fragments, worked out from the deployment, and what promise 5 allows in it. */
+final class RoundTrips {
+    private final World world;
+    private final Map<Integer, Fragment> unvisited = new TreeMap<>();
+    private long routeNanos;
+    private long commitNanos;
+
+    /** The most fragments on one path from the root that can decide a step. */
+    final int deciders;
+
+    RoundTrips(World world, List<Fragment> fragments) {
+        this.world = world;
+        fragments.forEach(fragment -> unvisited.put(fragment.shard(), fragment));
+        deciders = Math.max(
+                1, visit(Collections.min(fragments, Comparator.comparingInt(Fragment::rank)), 0, new ArrayList<>()));
+    }
+
+    /** The longest round trip from the root, with a commit. */
+    long nanos() {
+        return routeNanos + commitNanos;
+    }
+
+    int bound() {
+        return 2 * deciders * (deciders + 2);
+    }
+
+    private int visit(Fragment fragment, long fromRootNanos, List<Fragment> visited) {
+        unvisited.remove(fragment.shard());
+        int shard = world.operator.shardOf(fragment.shard());
+        routeNanos = Math.max(routeNanos, fromRootNanos);
+        commitNanos =
+                Math.max(commitNanos, world.shard(shard).leader().orElseThrow().commitNanos());
+        List<Fragment> subtree = new ArrayList<>(List.of(fragment));
+        int below = 0;
+        for (int neighbour :
+                fragment.cuts().stream().map(Cut::neighbour).sorted().toList()) {
+            Fragment child = unvisited.get(neighbour);
+            if (child != null) {
+                long hopNanos = world.network.roundTripNanos(shard, world.operator.shardOf(neighbour));
+                below = Math.max(below, visit(child, fromRootNanos + hopNanos, subtree));
+            }
+        }
+        visited.addAll(subtree);
+        return below + (hasStep(subtree) ? 1 : 0);
+    }
+
+    private static boolean hasStep(List<Fragment> fragments) {
+        Prospects prospects = new Prospects(fragments).given(Ends.IDLE, _ -> true, Patience.ENDLESS);
+        int ends =
+                fragments.stream().mapToInt(fragment -> fragment.ends().size()).sum();
+        return IntStream.range(0, ends)
+                .anyMatch(end -> prospects.step(end, _ -> true).isPresent());
+    }
+}

@@ -1,0 +1,293 @@
+package dev.tidelock.sim.cluster;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Prospects;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.sim.cluster.ProgressOracle.Head;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the shards of one side to the bound of promise 5, by looking at a {@link ProgressOracle} again and again. Within the bound,
+ * a request that has a step all the while must be served, or lose a partner to another step. After it, it may lose none to a step
+ * of younger requests.
+ */
+final class WaitBound {
+    /** For the way to a client and back, and for turns. */
+    private static final long SLACK_NANOS = 3 * Clock.MILLISECOND;
+
+    /** A request that has timed out waits on while it has a step, and so behind older ones. */
+    private static final int VERDICT_BOUNDS = 2;
+
+    private final World world;
+    private final Set<Integer> side;
+    private final List<Group> groups = new ArrayList<>();
+
+    WaitBound(World world, Set<Integer> side) {
+        this.world = world;
+        this.side = side;
+    }
+
+    void check() {
+        List<ProgressOracle.State> states = new ProgressOracle(world, side, isCutOff()).groups();
+        states.removeIf(state -> state.fragments.size() == 1);
+        if (groups.isEmpty()) {
+            states.forEach(state -> groups.add(new Group(state)));
+        }
+        for (int index = 0; index < states.size(); index++) {
+            groups.get(index).check(states.get(index));
+        }
+    }
+
+    /** The two ends of such a buffer take turns, by fixed times. */
+    private boolean isBufferThatMayBeAReason(End end) {
+        List<Fragment> all = world.operator.plan().parts().stream()
+                .flatMap(part -> part.fragments().stream())
+                .toList();
+        return (end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
+                && all.stream()
+                        .filter(fragment -> fragment.ends().stream()
+                                .anyMatch(twin -> twin.name().equals(end.name())))
+                        .flatMap(twins -> all.stream().filter(other -> other.region() == twins.region()))
+                        .anyMatch(WaitBound::needsReasons);
+    }
+
+    private static boolean needsReasons(Fragment fragment) {
+        return fragment.ends().stream().anyMatch(End::lossy)
+                || fragment.atoms().stream()
+                        .map(Fragment.Atom::primitive)
+                        .anyMatch(channel ->
+                                channel instanceof Primitive.Lossy || channel instanceof Primitive.PriorityMerger);
+    }
+
+    private boolean isCutOff() {
+        return side.size() < world.shards.size();
+    }
+
+    private final class Group {
+        private final List<End> ends;
+        private final Prospects prospects;
+        private final RoundTrips roundTrips;
+        private final long boundNanos;
+        private final boolean mayAwaitBuffer;
+        private final boolean hasPriority;
+
+        /** When each was first seen. */
+        private final Map<Head, Long> heads = new LinkedHashMap<>();
+
+        /** Since when a request has had a step, none of whose ends has been used. */
+        private final Map<Head, Long> enabled = new HashMap<>();
+
+        /** When a request was first seen to be passed, since an older one was last served. */
+        private final Map<Head, Long> passed = new HashMap<>();
+
+        /** When each head that steps have used within the bound had come, by the time of its use. */
+        private final TreeMap<Long, Long> uses = new TreeMap<>();
+
+        Group(ProgressOracle.State state) {
+            ends = state.ends.stream().map(EndStore::end).toList();
+            prospects = new Prospects(state.fragments);
+            hasPriority = state.fragments.stream()
+                    .flatMap(fragment -> fragment.atoms().stream())
+                    .anyMatch(atom -> atom.primitive() instanceof Primitive.PriorityMerger);
+            roundTrips = new RoundTrips(world, state.fragments);
+            boundNanos = roundTrips.bound() * roundTrips.nanos() + SLACK_NANOS;
+            mayAwaitBuffer = ends.stream().anyMatch(WaitBound.this::isBufferThatMayBeAReason);
+        }
+
+        void check(ProgressOracle.State state) {
+            if (mayAwaitBuffer) {
+                return;
+            }
+            long nowNanos = world.clock.nanos();
+            Set<Head> present = new LinkedHashSet<>();
+            IntStream.range(0, ends.size()).forEach(end -> present.addAll(state.heads(end)));
+            List<Head> used = heads.keySet().stream()
+                    .filter(head -> !present.contains(head) && isUsed(head))
+                    .toList();
+            used.forEach(head -> uses.merge(nowNanos, seenNanos(head), Math::min));
+            uses.headMap(nowNanos - boundNanos).clear();
+            passed.keySet()
+                    .removeIf(request -> !present.contains(request)
+                            || used.stream().anyMatch(head -> seenNanos(head) <= seenNanos(request) + boundNanos));
+            heads.keySet().retainAll(present);
+            enabled.keySet().retainAll(present);
+            present.forEach(head -> heads.putIfAbsent(head, nowNanos));
+            present.stream().filter(this::isRequest).forEach(request -> checkServed(request, present, used, state));
+            if (!hasPriority) {
+                used.forEach(this::checkNobodyPassed);
+            }
+        }
+
+        private long seenNanos(Head head) {
+            return requireNonNull(heads.get(head));
+        }
+
+        private boolean isUsed(Head gone) {
+            Auditor.Settlement outcome = world.auditor.settlement(gone.client(), gone.position());
+            return !ends.get(gone.end()).kind().port()
+                    || (outcome != null && !Ledger.TIMEOUT.equals(outcome.refusal()));
+        }
+
+        private boolean isRequest(Head head) {
+            return ends.get(head.end()).kind().port()
+                    && !ends.get(head.end()).lossy()
+                    && world.auditor.settlement(head.client(), head.position()) == null;
+        }
+
+        private void checkServed(Head request, Set<Head> present, List<Head> used, Ends state) {
+            List<Head> others = present.stream()
+                    .filter(head -> head.end() != request.end() || head.equals(request))
+                    .toList();
+            boolean waits = step(request.end(), others, state::certain, step -> isInTime(step, others))
+                            .isPresent()
+                    && used.stream()
+                            .noneMatch(head -> head.end() == request.end() || sharesStep(request, head, others));
+            long closingNanos = Math.min(overdueNanos(request), world.clock.nanos() - seenNanos(request));
+            checkState(
+                    isCutOff() || closingNanos <= VERDICT_BOUNDS * boundNanos,
+                    "%s has had no verdict for %s times %s",
+                    name(request),
+                    VERDICT_BOUNDS,
+                    limit());
+            if (!waits) {
+                enabled.remove(request);
+                return;
+            }
+            long waitedNanos = world.clock.nanos() - enabled.computeIfAbsent(request, _ -> world.clock.nanos());
+            checkState(waitedNanos <= boundNanos, "%s has had a step for %s", name(request), limit());
+        }
+
+        /** A request that has timed out may have had its verdict, unless all its partners were there in time. */
+        private boolean isInTime(Prospects.Candidate step, List<Head> among) {
+            return step.ends().stream()
+                            .filter(end -> among.stream()
+                                    .filter(head -> head.end() == end)
+                                    .allMatch(head -> overdueNanos(head) > 0))
+                            .count()
+                    <= 1;
+        }
+
+        private long overdueNanos(Head head) {
+            return world.clients.stream()
+                    .filter(client -> client.name().equals(head.client()))
+                    .mapToLong(client -> world.clock.nanos() - client.deadlineNanos(head.position()))
+                    .max()
+                    .orElse(0);
+        }
+
+        private boolean sharesStep(Head request, Head used, List<Head> others) {
+            List<Head> then = Stream.concat(Stream.of(used), others.stream()).toList();
+            return step(request.end(), then, _ -> true, step -> step.ends().contains(used.end()))
+                    .isPresent();
+        }
+
+        /** Only partners that have not moved within the bound count, since those were surely there together. */
+        private void checkNobodyPassed(Head used) {
+            long oldestServedNanos = Collections.min(uses.values());
+            List<Head> old = heads.keySet().stream()
+                    .filter(head -> head.end() != used.end() && seenNanos(head) < oldestServedNanos - boundNanos)
+                    .toList();
+            List<Head> then = Stream.concat(Stream.of(used), old.stream()).toList();
+            for (Head request : old) {
+                if (isRequest(request)
+                        && step(
+                                        request.end(),
+                                        then,
+                                        _ -> false,
+                                        step -> step.ends().contains(used.end()))
+                                .isPresent()) {
+                    // The first may have gone to an older request, whose shard has yet to save that.
+                    long passedNanos = world.clock.nanos() - passed.computeIfAbsent(request, _ -> world.clock.nanos());
+                    checkState(
+                            passedNanos <= roundTrips.nanos(),
+                            "%s went to younger requests than %s, after %s",
+                            name(used),
+                            name(request),
+                            limit());
+                }
+            }
+        }
+
+        private Optional<Prospects.Candidate> step(
+                int end, List<Head> among, IntPredicate certain, Predicate<Prospects.Candidate> wanted) {
+            return prospects
+                    .given(new Among(among, certain), _ -> false, Patience.ENDLESS)
+                    .step(end, wanted);
+        }
+
+        private String name(Head head) {
+            return "%s %s %s#%d"
+                    .formatted(
+                            ends.get(head.end()).kind(), ends.get(head.end()).name(), head.client(), head.position());
+        }
+
+        private String limit() {
+            return "%d round trips of %d ms, at %d ms"
+                    .formatted(
+                            roundTrips.bound(),
+                            roundTrips.nanos() / Clock.MILLISECOND,
+                            world.clock.nanos() / Clock.MILLISECOND);
+        }
+    }
+
+    /** Ends that have only these heads. */
+    private record Among(List<Head> heads, IntPredicate certainEnds) implements Ends {
+        @Override
+        public boolean ready(int end) {
+            return heads.stream().anyMatch(head -> head.end() == end);
+        }
+
+        @Override
+        public boolean drops(int end) {
+            return false;
+        }
+
+        @Override
+        public boolean certain(int end) {
+            return certainEnds.test(end);
+        }
+
+        @Override
+        public long since(int end) {
+            return 0;
+        }
+
+        @Override
+        public @Nullable Value item(int end, int choice) {
+            return heads.stream()
+                    .filter(head -> head.end() == end)
+                    .skip(choice)
+                    .findFirst()
+                    .map(Head::value)
+                    .orElse(null);
+        }
+
+        @Override
+        public @Nullable Value cell(int end) {
+            return item(end, 0);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ends go to the fragment that needs them, and stay at home otherwise. */
+class LoansTest {
+    /** The two idle writers make the far one's fragment the root. */
+    private static final String MERGER =
+            "(near, far, i, j, out) { sync(near, out) sync(far, m) sync(i, m) sync(j, m) sync(m, out) }";
+
+    private static final String FAR_ABOVE = "far=0 m=0 near=1 out=1 i=2 j=3";
+
+    /** Each step needs two of the shared writers a, b and c, and one of its own. */
+    private static final String RING = """
+            (a, b, c, p, q, r) {
+              xrouter(a, al, ar) xrouter(b, bl, br) xrouter(c, cl, cr)
+              syncdrain(ar, p) syncdrain(bl, p) syncdrain(br, q) syncdrain(cl, q) syncdrain(cr, r) syncdrain(al, r)
+            }""";
+
+    @ParameterizedTest
+    @CsvSource({"1, 4, 10, 12", "8, 4, 10, 12", "64, 4, 10, 12", "1, 0, 0, 0", "1, 40, 60, 80", "64, 40, 40, 40"})
+    void equalPartiesOfARingGetEqualTurns(int window, int firstMillis, int secondMillis, int thirdMillis) {
+        checkTurns(0.7, window, firstMillis, secondMillis, thirdMillis);
+    }
+
+    /** Its next request is the oldest again before the far one is heard of. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void aMuchNearerStepGetsOneTurnAfterEachOfTheOthers(int window) {
+        checkTurns(0.45, window, 2, 80, 80);
+    }
+
+    private static void checkTurns(double leastShare, int window, int firstMillis, int secondMillis, int thirdMillis) {
+        for (List<Integer> shards : Collections2.permutations(List.of(0, 1, 2))) {
+            Lockstep cluster =
+                    new Lockstep(RING, "a=%1$d p=%1$d b=%2$d q=%2$d c=%3$d r=%3$d".formatted(shards.toArray()));
+            cluster.spread(shards.get(0), shards.get(1), firstMillis);
+            cluster.spread(shards.get(1), shards.get(2), secondMillis);
+            cluster.spread(shards.get(2), shards.get(0), thirdMillis);
+            List<Service> writers =
+                    Stream.of("p", "q", "r", "a", "b", "c").map(cluster::open).toList();
+
+            cluster.run(2000 + 250L * thirdMillis, () -> writers.forEach(writer -> writer.keepOpen(window)));
+
+            List<Integer> turns =
+                    writers.stream().limit(3).map(Service::completions).toList();
+            assertThat((double) Collections.min(turns))
+                    .as("%s on %s", turns, shards)
+                    .isGreaterThan(Math.max(3, leastShare * Collections.max(turns)));
+        }
+    }
+
+    @Test
+    void endsThatNoLowerFragmentCanUseAreLentOnce() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, x, y) { filter<\"value > 0\">(a, k) filter<\"value <= 0\">(a, k) transformer<\"value + 1\">(k, m)"
+                        + " sync(b, n) syncdrain(m, n) sync(m, x) lossy(n, y) }",
+                "a=0 k=0 b=1 m=2 n=2 x=3 y=0");
+        List<Service> clients = Stream.of("a", "b", "x").map(cluster::open).toList();
+        long before = negotiations(cluster);
+
+        cluster.run(1000, () -> clients.forEach(client -> client.keepOpen(8)));
+
+        assertThat(clients).allMatch(client -> client.completions() > 500);
+        assertThat(negotiations(cluster)).isEqualTo(before);
+    }
+
+    @Test
+    void aTakeThatComesLateGoesToTheOlderFarWriter() {
+        Lockstep cluster = new Lockstep(MERGER, FAR_ABOVE);
+        Service reader = cluster.open("out");
+        cluster.spread(80);
+        cluster.open("far").put(item(1));
+        cluster.run(50);
+        cluster.open("near").put(item(2));
+
+        reader.take();
+        cluster.run(200);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void nearStepsAreQuickAgainOnceTheFarRivalIsServed() {
+        Lockstep cluster = new Lockstep(MERGER, FAR_ABOVE);
+        Service reader = cluster.open("out");
+        cluster.spread(80);
+        reader.keepOpen(10);
+        cluster.open("far").put(item(1));
+        cluster.runUntil(1000, () -> reader.completions() == 1);
+        cluster.run(120);
+
+        cluster.open("near").put(item(2));
+        cluster.run(3);
+
+        assertThat(reader.taken).containsExactly(item(1), item(2));
+    }
+
+    @Test
+    void itemsThatCannotReachAWatcherNeverWaitForIt() {
+        Lockstep cluster = new Lockstep(
+                "(in, near, other, far) { filter<\"value == 0\">(in, near) filter<\"value == 1\">(in, f) sync(f, far) sync(other, far) }",
+                "far=0 other=2 in=1 near=1 f=1");
+        List<Service> near = Stream.of("in", "near").map(cluster::open).toList();
+        cluster.open("far").take();
+        cluster.spread(80);
+
+        cluster.run(300, () -> near.forEach(client -> client.keepOpen(1)));
+
+        assertThat(cluster.count("watches")).isPositive();
+        assertThat(near).allMatch(client -> client.completions() > 100);
+    }
+
+    private static long negotiations(Lockstep cluster) {
+        return Stream.of("asks", "watches", "loans", "waits")
+                .mapToLong(cluster::count)
+                .sum();
+    }
+}
