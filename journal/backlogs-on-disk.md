@@ -109,8 +109,7 @@ The four pieces touch different files. A must land before servers seal. Until B 
 ### D. The rest of the engine: `store`, `buffer`, `port`, `negotiate` and `sim`
 
 - Kept outcomes into chunks. Then delete `Spill`, `Overflow`, `OverflowFiles`, `Bundling` and `Value.stow`. Old snapshots that outgrow the heap must still open.
-- Offers do not carry `awaitsDisk`, so **a take on another shard can still time out at an unloaded head**. On its own shard the rule is too wide: it delays
-  every refusal in the region. `why` does not know of it, and `Parts.items` shows only what is loaded.
+- `why` does not know of `awaitsDisk`, and `Parts.items` shows only what is loaded.
 - A new leader loads the head only after it has begun. A split buffer's sealed items cross one by one, and are sealed again.
 - Takes' records still carry their values. Records that only advance an index need ledgers that refer to ranges of chunks, which suits runs of steps too.
 - The simulator's shards share one set of files, so it checks neither copying nor sweeping. Its buffers are short: 600 seeds sealed 647 chunks and loaded 271.

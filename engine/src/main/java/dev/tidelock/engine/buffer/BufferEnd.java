@@ -341,6 +341,11 @@ public final class BufferEnd extends OwnEnd {
         }
 
         @Override
+        public boolean hasMore() {
+            return limit() < store.items().end();
+        }
+
+        @Override
         public Value item(long index) {
             return store.items().at(index);
         }

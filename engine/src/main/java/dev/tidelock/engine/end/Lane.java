@@ -42,6 +42,7 @@ public abstract class Lane {
     public boolean unreported;
     public boolean ageUnreported;
     public boolean offeredClosing;
+    public boolean offeredMore;
 
     protected Lane(LiveEnd end, int id) {
         this.end = end;
@@ -54,6 +55,11 @@ public abstract class Lane {
 
     /** A source's item, from the position up to the limit. */
     public abstract Value item(long index);
+
+    /** Whether it has items past the limit, which will come by themselves: from the disk, or in later offers. */
+    public boolean hasMore() {
+        return false;
+    }
 
     /** The requests below this index have timed out. They are <i>closing</i>: they wait on until their holder dismisses them. */
     public long closingLimit() {

@@ -205,6 +205,9 @@ public abstract class LiveEnd {
         return free + expectedRoom() > reserved || isAlwaysSupplied();
     }
 
+    /** Whether it may look empty though it is not, since a lane {@linkplain Lane#hasMore has more}. */
+    public abstract boolean awaitsItems();
+
     public boolean isAlwaysSupplied() {
         return definition.lossy() || kind() == End.Kind.CELL;
     }

@@ -67,6 +67,11 @@ public abstract class OwnEnd extends LiveEnd {
         return false;
     }
 
+    @Override
+    public boolean awaitsItems() {
+        return awaitsDisk();
+    }
+
     /** A round has needed the end, and could not have it. */
     public void needRefused() {}
 

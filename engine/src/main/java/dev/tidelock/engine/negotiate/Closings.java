@@ -218,9 +218,8 @@ final class Closings {
                 return choice == 0 ? lane.item(index) : null;
             }
         };
-        // What a round that fell short has held will be offered again.
         long heardTicket = requireNonNull(closing.get(lane)).ticket;
-        IntPredicate expected = end -> view.end(end).broken || view.waits.isExpectedBack(end, heardTicket);
+        IntPredicate expected = end -> isAboutToOffer(view.end(end)) || view.waits.isExpectedBack(end, heardTicket);
         Prospects prospects = view.scope.prospects().given(outlook, expected, limit);
         if (prospects.candidate(port.viewIndex, _ -> true).isEmpty()) {
             return holds;
@@ -233,6 +232,11 @@ final class Closings {
         return view.attempts.isAtRest()
                 && coordinator.isIdle()
                 && step.get().ends().stream().allMatch(end -> view.holds(view.end(end)) && !expected.test(end));
+    }
+
+    /** What a round that fell short has held will be offered again, and so will items that are on their way. */
+    private static boolean isAboutToOffer(LiveEnd end) {
+        return end.broken || (end.awaitsItems() && !end.hasSupply() && Outlook.isInService(end));
     }
 
     /** Whether its first free request is closing, and no round holds an earlier one. */

@@ -25,6 +25,7 @@ final class MirrorEnd extends LiveEnd {
     private boolean certain;
     private int cellRoom = Integer.MAX_VALUE;
     private boolean wanted;
+    private int lanesWithMore;
 
     /**
      * Rounds that began before this mirror did may still hold the end. Their coordinator has forgotten what they hold, so a
@@ -68,7 +69,7 @@ final class MirrorEnd extends LiveEnd {
             MirrorLane lane =
                     lanes.computeIfAbsent(laneOffer.getLane(), id -> new MirrorLane(id, laneOffer.getPosition()));
             lane.update(laneOffer);
-            if (laneOffer.getLimit() == lane.cursor && laneOffer.getPosition() == lane.cursor) {
+            if (laneOffer.getLimit() == lane.cursor && laneOffer.getPosition() == lane.cursor && !lane.more) {
                 lanes.remove(lane.id);
             }
         }
@@ -116,6 +117,11 @@ final class MirrorEnd extends LiveEnd {
     }
 
     @Override
+    public boolean awaitsItems() {
+        return lanesWithMore > 0;
+    }
+
+    @Override
     public int cellRoom() {
         return cellRoom;
     }
@@ -146,6 +152,7 @@ final class MirrorEnd extends LiveEnd {
         private final Ring<Value> items;
 
         private long limit;
+        private boolean more;
         private long closingLimit = Long.MIN_VALUE;
 
         /** The cursor has passed the requests below this index, which their home is about to refuse. */
@@ -159,6 +166,8 @@ final class MirrorEnd extends LiveEnd {
         void update(Messages.LaneOffer offer) {
             boolean servedByOthers = isFree() && offer.getPosition() > cursor;
             limit = offer.getLimit();
+            lanesWithMore += Boolean.compare(offer.getMore(), more);
+            more = offer.getMore();
             closingLimit = offer.getPosition() + offer.getClosing();
             if (closingLimit < dismissedLimit) {
                 takeVerdictBack(closingLimit);
@@ -231,6 +240,11 @@ final class MirrorEnd extends LiveEnd {
         @Override
         public long limit() {
             return Math.max(limit, position());
+        }
+
+        @Override
+        public boolean hasMore() {
+            return more;
         }
 
         @Override

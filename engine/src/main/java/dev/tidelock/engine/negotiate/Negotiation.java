@@ -115,7 +115,7 @@ public final class Negotiation {
     /** See {@link Region#awaitsVerdict}. */
     public boolean awaitsVerdict(Lane lane) {
         boolean waits = view != null && !view.waits.isIdle();
-        if (tree.neighbours().isEmpty() && !waits) {
+        if (tree.neighbours().isEmpty() && !waits && !region.awaitsDisk()) {
             return false;
         }
         if (waits) {

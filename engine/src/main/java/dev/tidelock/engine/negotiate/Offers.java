@@ -174,7 +174,7 @@ final class Offers {
             for (Lane lane : end.lanes()) {
                 lane.offered = Long.MIN_VALUE;
                 lane.ageUnreported = lane.isFree();
-                if (lane.limit() > lane.position()) {
+                if (lane.limit() > lane.position() || lane.hasMore()) {
                     report(lane);
                 }
             }
@@ -273,9 +273,11 @@ final class Offers {
             offerBytes += BYTES_PER_ENTRY + item.size();
             offer.addItems(Wire.item(item));
         }
-        if (offer.getItemsCount() > 0) {
+        offer.setMore(next < limit || lane.hasMore());
+        if (offer.getItemsCount() > 0 || lane.offeredMore != offer.getMore()) {
             hurry(Urgency.NOW);
         }
+        lane.offeredMore = offer.getMore();
         lane.offered = next;
         return offer.setLimit(next);
     }

@@ -280,9 +280,6 @@ final class Timeouts {
         if (lane.part.isPaused()) {
             return ClientLane.BEING_CHANGED;
         }
-        if (lane.port.region.awaitsDisk()) {
-            return "a buffer's next item is still being read from the disk";
-        }
         return lane.kept.hasRoomForTimeout()
                 ? "an earlier seq is still waiting"
                 : "the shard has no memory to keep another refusal for this client; say done";

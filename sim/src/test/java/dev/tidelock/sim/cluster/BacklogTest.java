@@ -7,12 +7,14 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Buffers whose middles are in chunks, on a disk that the tests hold up and break. */
@@ -183,9 +185,9 @@ class BacklogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 10})
-    void aTakeDoesNotTimeOutAtAnUnloadedHead(int timeoutMillis) {
-        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+    @CsvSource({"0, in=0 x=0 out=0", "10, in=0 x=0 out=0", "0, in=0 x=0 out=1", "0, in=1 x=1 out=0"})
+    void aTakeDoesNotTimeOutAtAnUnloadedHead(int timeoutMillis, String placement) {
+        Disk disk = new Disk(QUEUE, placement);
         disk.fill();
         Service out = disk.takeHead();
         int head = out.taken.size();
@@ -196,5 +198,31 @@ class BacklogTest {
         disk.run(50);
         assertThat(out.refusals()).isZero();
         assertThat(out.taken).isEqualTo(ITEMS.subList(0, head + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 a=0 b=0 out=0", "in=1 x=1 a=0 b=1 out=0"})
+    void anUnloadedHeadDelaysNoRefusalThatItCouldNotPrevent(String placement) {
+        Disk disk = new Disk("(in, a, b, out) { fifo<100000>(in, x) sync(x, out) sync(a, out) sync(a, b) }", placement);
+        disk.fill();
+        Service other = disk.cluster.open("b");
+        var _ = disk.takeHead();
+        other.poll(0);
+        disk.cluster.runUntil(50, () -> other.refusals() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 out=1", "in=1 x=1 out=0"})
+    void noTakeTimesOutBecauseItsItemWasBeyondTheOffer(String placement) {
+        Lockstep cluster = new Lockstep(QUEUE, placement);
+        Collections.nCopies(12, Value.json("\"%s\"".formatted("x".repeat(1_000_000))))
+                .forEach(cluster.open("in")::put);
+        List<Service> readers = IntStream.range(0, 12)
+                .mapToObj(reader -> cluster.open("out", "reader" + reader))
+                .toList();
+        cluster.spread(50);
+        readers.forEach(reader -> reader.poll(0));
+        cluster.run(1000);
+        assertThat(readers).allMatch(reader -> reader.completions() == 1);
     }
 }
