@@ -1,12 +1,10 @@
 package dev.tidelock.client;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One caller's wait for one put or take. Guarded by the session's lock. */
+/** One caller's wait for a put or a take. A bulk take stands for several callers. Guarded by the session's lock. */
 final class Call {
     final Callback callback;
     /** Whether an unknown outcome ends the wait, as for a future. */
@@ -19,10 +17,18 @@ final class Call {
     boolean claimsLater;
 
     boolean cancelled;
+    /** Whether a put's caller has heard that its outcome is unknown. */
     volatile boolean toldUnknown;
     /** A put's number, once it has one. */
     long seq;
-    /** The last word that a take's caller was given. */
+
+    /** How many callers of a take still wait. */
+    int waiting;
+    /** How many of the takes that they started have had no last word. */
+    int unanswered;
+    /** How many of the {@linkplain #relying relying} have heard that their outcome is unknown. */
+    int relyingInDoubt;
+    /** The last word, if it is claimed later. A call is mostly old by then, and would keep a young item from being collected. */
     @Nullable
     Object word;
 
@@ -32,10 +38,9 @@ final class Call {
         timeoutNanos = timeout == null ? Window.NO_TIMEOUT : Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     }
 
-    static List<Call> several(int count, Callback callback, @Nullable Duration timeout) {
-        return Stream.generate(() -> new Call(callback, timeout, false))
-                .limit(count)
-                .toList();
+    /** How many of those that wait have no take of their own. */
+    int relying() {
+        return Math.max(0, waiting - unanswered);
     }
 
     boolean isTimed() {

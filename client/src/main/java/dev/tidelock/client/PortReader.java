@@ -1,7 +1,6 @@
 package dev.tidelock.client;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,7 @@ public final class PortReader extends PortSession {
         if (count < 1 || count > window) {
             throw new IllegalArgumentException("the count must be from 1 to " + window + ", not " + count);
         }
-        return session.take(Call.several(count, callback, timeout));
+        return session.take(new Call(callback, timeout, false), count);
     }
 
     /** Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. */
@@ -82,7 +81,7 @@ public final class PortReader extends PortSession {
     }
 
     private Call start(Call call) {
-        session.take(List.of(call));
+        session.take(call, 1);
         return call;
     }
 }

@@ -10,7 +10,6 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import io.netty.channel.EventLoop;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -159,7 +158,7 @@ final class Session implements Link.Listener {
 
     /** Waits for room, adds a put, and returns its {@code seq}. */
     synchronized long put(Payload value, Call call) {
-        if (!awaitRoom(List.of(call))) {
+        if (!awaitRoom(call, 1)) {
             return CANCELLED.seq();
         }
         call.seq = window.next();
@@ -174,13 +173,13 @@ final class Session implements Link.Listener {
     }
 
     /** Waits for room, adds takes that have one timeout, and returns the {@code seq} that the first waits for. */
-    synchronized long take(List<Call> calls) {
-        if (!awaitRoom(calls)) {
+    synchronized long take(Call call, int count) {
+        if (!awaitRoom(call, count)) {
             return CANCELLED.seq();
         }
         long seq = takers.nextSeq();
-        calls.forEach(takers::add);
-        submitted(calls.get(0));
+        takers.add(call, count);
+        submitted(call);
         return seq;
     }
 
@@ -504,11 +503,10 @@ final class Session implements Link.Listener {
         return failure == null && !isClosing() && answers.gapError() == null;
     }
 
-    /** Returns false if the calls were cancelled meanwhile, which they then hear. */
-    private boolean awaitRoom(List<Call> calls) {
-        Call call = calls.get(0);
+    /** Returns false if the callers were cancelled meanwhile, which they then hear. */
+    private boolean awaitRoom(Call call, int count) {
         long cancelsBefore = cancels;
-        while (isOpen() && cancels == cancelsBefore && room() < calls.size()) {
+        while (isOpen() && cancels == cancelsBefore && room() < count) {
             Loop.refuseToBlock();
             long leftNanos =
                     call.isTimed() ? call.timeoutNanos - (System.nanoTime() - call.startNanos) : Long.MAX_VALUE;
@@ -529,7 +527,9 @@ final class Session implements Link.Listener {
             throw new TidelockException(error.code(), String.valueOf(error.getMessage()));
         }
         if (cancels != cancelsBefore) {
-            calls.forEach(cancelled -> news.add(cancelled.callback, CANCELLED));
+            for (int caller = 0; caller < count; caller++) {
+                news.add(call.callback, CANCELLED);
+            }
             flushIn(0);
         }
         return cancels == cancelsBefore;

@@ -16,7 +16,7 @@ final class Subscription implements Callback {
         synchronized (session) {
             int count = Math.min(session.room(), credits.topUp(session.waitingTakers()));
             if (count > 0) {
-                session.take(Call.several(count, this, null));
+                session.take(new Call(this, null, false), count);
             }
         }
     }

@@ -1,34 +1,34 @@
 package dev.tidelock.client;
 
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Matches a reader's callers with its takes. Guarded by the session's lock.
  *
  * <p>An item goes to the caller that has waited longest, whoever started its take. So a take outlives a caller that
  * stops waiting, and the next caller starts none. Any other word goes only to the caller that started the take.
+ * The callers of one bulk take are alike, so they are only counted, and an item costs no entry here.
  */
 final class Takers implements Answers.Listener {
     private final Window window;
     private final News news;
     private final Set<Call> waiting = new LinkedHashSet<>();
-    /** Those of the waiting that have no take of their own. */
+    /** Those of the waiting that have callers with no take of their own. */
     private final Set<Call> relying = new LinkedHashSet<>();
-    /** The takes that have had no last word, each with the call that started it. */
-    private final Map<Long, Call> takes = new LinkedHashMap<>();
     /** Callers that were given an item and may still give it back, in order. No later caller has heard one. */
     private final Set<Call> promised = new LinkedHashSet<>();
     /** Items that came while nobody waited. */
     private final NavigableMap<Long, Outcome.Completed> unclaimed = new TreeMap<>();
+
+    private int callers;
+    /** The takes that have had no last word. */
+    private int unanswered;
 
     private long ownFromSeq;
     /** Whether an earlier session's refusal has come. Thousands may follow, so the rest is asked for in bulk. */
@@ -45,12 +45,12 @@ final class Takers implements Answers.Listener {
     }
 
     int waiting() {
-        return waiting.size();
+        return callers;
     }
 
     /** How many callers can be served without a new take. */
     int spare() {
-        return Math.max(0, unclaimed.size() + takes.size() - waiting.size());
+        return Math.max(0, unclaimed.size() + unanswered - callers);
     }
 
     boolean isUnclaimed(long seq) {
@@ -59,29 +59,48 @@ final class Takers implements Answers.Listener {
 
     /** The take that the next caller will wait for. */
     long nextSeq() {
-        if (spare() == 0) {
-            return window.next();
+        if (!unclaimed.isEmpty()) {
+            return unclaimed.firstKey();
         }
-        return Stream.concat(unclaimed.keySet().stream(), takes.keySet().stream())
-                .skip(waiting.size())
-                .findFirst()
-                .orElse(window.next());
+        long seq = window.next();
+        for (int left = spare(); left > 0; ) {
+            left -= window.slot(--seq).call == null ? 0 : 1;
+        }
+        return seq;
     }
 
-    void add(Call call) {
-        if (unclaimed.isEmpty()) {
-            waiting.add(call);
-            relying.add(call);
-            startTakes();
-        } else {
+    /** Adds so many callers, which share the call. */
+    void add(Call call, int count) {
+        call.waiting = count;
+        callers += count;
+        waiting.add(call);
+        relying.add(call);
+        while (call.waiting > 0 && !unclaimed.isEmpty()) {
             tell(call, unclaimed.pollFirstEntry().getValue());
         }
+        startTakes();
     }
 
-    /** Returns false if the caller has its last word already, or is about to hear it. */
+    /** Ends one caller's wait. Returns false if it has its last word already, or is about to hear it. */
     boolean abandon(Call call) {
-        relying.remove(call);
-        return waiting.remove(call);
+        if (call.waiting == 0) {
+            return false;
+        }
+        callers--;
+        if (--call.waiting == 0) {
+            waiting.remove(call);
+        }
+        noteRelying(call);
+        return true;
+    }
+
+    private void noteRelying(Call call) {
+        call.relyingInDoubt = Math.min(call.relyingInDoubt, call.relying());
+        if (call.relying() > 0) {
+            relying.add(call);
+        } else if (!relying.isEmpty()) {
+            relying.remove(call);
+        }
     }
 
     /**
@@ -119,12 +138,11 @@ final class Takers implements Answers.Listener {
 
     /** Call whenever the window may have gained room. */
     void startTakes() {
-        while (takes.size() < waiting.size()) {
+        while (unanswered < callers) {
             Call call = relying.iterator().next();
             if (call.cancelled) {
                 tell(call, Session.CANCELLED);
             } else if (window.room() > 0) {
-                relying.remove(call);
                 start(call);
                 while (skipping && window.next() < ownFromSeq && window.room() > 0) {
                     start(new Call(call.callback, null, false));
@@ -136,61 +154,91 @@ final class Takers implements Answers.Listener {
     }
 
     private void start(Call call) {
-        takes.put(window.next(), call);
+        unanswered++;
+        call.unanswered++;
         window.add(null, call);
+        if (call.relyingInDoubt > 0) {
+            call.relyingInDoubt--;
+            window.slot(window.next() - 1).toldUnknown = true;
+        }
+        if (call.relying() == 0) {
+            relying.remove(call);
+        }
     }
 
     void cancel() {
-        waiting.forEach(call -> call.cancelled = true);
-        List.copyOf(relying).forEach(call -> tell(call, Session.CANCELLED));
+        for (Call call : List.copyOf(waiting)) {
+            call.cancelled = true;
+            while (call.relying() > 0) {
+                tell(call, Session.CANCELLED);
+            }
+        }
     }
 
     /** Ends the waits that no take of their own will end. Returns whether any timeout is left. */
     boolean expire(long nowNanos, String port) {
         List<Call> timed = relying.stream()
-                .filter(call -> call.isTimed() && !call.toldUnknown)
+                .filter(call -> call.isTimed() && call.relyingInDoubt < call.relying())
                 .toList();
+        if (timed.isEmpty()) {
+            return false;
+        }
+        long oldest = oldestUnanswered();
         // A kept outcome is on its way, and is awaited like a verdict.
-        boolean catchingUp = !takes.isEmpty() && takes.keySet().iterator().next() < ownFromSeq;
-        long dueNanos = catchingUp ? nowNanos - Answers.GRACE_NANOS : nowNanos;
+        long dueNanos = unanswered > 0 && oldest < ownFromSeq ? nowNanos - Answers.GRACE_NANOS : nowNanos;
         for (Call call : timed) {
-            if (call.isOverdue(dueNanos) && takes.size() < waiting.size()) {
-                tell(call, new News.Failure(window.next(), Session.noRoom(port)));
-            } else if (call.isOverdue(dueNanos)) {
-                long seq = takes.keySet().iterator().next();
-                tellUnknown(call, new Outcome.Unknown(seq, "an earlier take is still waiting"));
+            while (call.isOverdue(dueNanos) && call.relyingInDoubt < call.relying()) {
+                if (unanswered < callers) {
+                    tell(call, new News.Failure(window.next(), Session.noRoom(port)));
+                } else {
+                    call.relyingInDoubt++;
+                    tellUnknown(call, new Outcome.Unknown(oldest, "an earlier take is still waiting"));
+                }
             }
         }
-        return !timed.isEmpty();
+        return true;
+    }
+
+    private long oldestUnanswered() {
+        long seq = window.first();
+        while (seq < window.next() && window.slot(seq).call == null) {
+            seq++;
+        }
+        return seq;
     }
 
     /** Call after every take has had its last word. */
     void failAll(TidelockException error) {
-        for (Call call : List.copyOf(waiting)) {
-            tell(call, new News.Failure(window.next(), error));
+        while (!waiting.isEmpty()) {
+            tell(waiting.iterator().next(), new News.Failure(window.next(), error));
         }
     }
 
     @Override
     public void onUnknown(Call starter, Outcome.Unknown unknown) {
-        if (waiting.contains(starter)) {
+        if (starter.waiting > 0) {
             tellUnknown(starter, unknown);
         }
     }
 
     @Override
     public void onLastWord(long seq, Call starter, Object word) {
-        takes.remove(seq);
+        // If some of its callers had items from other takes, its oldest takes have nobody left.
+        boolean awaited = starter.waiting >= starter.unanswered;
+        int relyingBefore = starter.relying();
+        unanswered--;
+        starter.unanswered--;
         if (word instanceof Outcome.Completed item) {
             handOver(item);
         } else if (word instanceof Outcome.Refused && seq < ownFromSeq) {
             skipping = true;
-        } else if (waiting.contains(starter)) {
+        } else if (awaited) {
             tell(starter, word);
         }
-        if (waiting.contains(starter)) {
-            relying.add(starter);
+        if (starter.relying() > relyingBefore && window.slot(seq).toldUnknown) {
+            starter.relyingInDoubt++;
         }
+        noteRelying(starter);
     }
 
     private void handOver(Outcome.Completed item) {
@@ -204,15 +252,14 @@ final class Takers implements Answers.Listener {
     private void tellUnknown(Call call, Outcome.Unknown unknown) {
         if (call.hearsOnce) {
             tell(call, unknown);
-        } else if (!call.toldUnknown) {
-            call.toldUnknown = true;
+        } else {
             news.add(call.callback, unknown);
         }
     }
 
     private void tell(Call call, Object word) {
         abandon(call);
-        call.word = word;
+        call.word = call.claimsLater ? word : null;
         if (call.claimsLater && word instanceof Outcome.Completed) {
             promised.add(call);
         } else if (word instanceof Outcome.Completed && !promised.isEmpty()) {

@@ -48,7 +48,7 @@ class TakersTest {
     private Call take(boolean byFuture) {
         Call call = new Call(new Pending(), null, true);
         call.claimsLater = byFuture;
-        takers.add(call);
+        takers.add(call, 1);
         return call;
     }
 
