@@ -1,5 +1,6 @@
 package dev.tidelock.automaton;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.tidelock.model.Value;
@@ -45,6 +46,33 @@ final class Comparisons {
         };
     }
 
+    /** For an expression that has a test: the fields that it reads, in order, each with the doubles, strings and truths that it is compared with. */
+    static ImmutableSetMultimap<String, Object> constants(CelExpr expression) {
+        String flag = field(expression);
+        if (flag != null) {
+            return ImmutableSetMultimap.of(flag, true);
+        }
+        List<CelExpr> arguments = expression.call().args();
+        String field = field(arguments.getFirst());
+        if (field != null && arguments.getLast().getKind() == CelExpr.ExprKind.Kind.CONSTANT) {
+            CelConstant constant = arguments.getLast().constant();
+            return constant.getKind() == CelConstant.Kind.STRING_VALUE
+                    ? ImmutableSetMultimap.of(field, constant.stringValue())
+                    : ImmutableSetMultimap.of(field, bound(constant));
+        }
+        ImmutableSetMultimap.Builder<String, Object> all = ImmutableSetMultimap.builder();
+        arguments.forEach(argument -> all.putAll(constants(argument)));
+        return all.build();
+    }
+
+    private static double bound(CelConstant constant) {
+        return switch (constant.getKind()) {
+            case INT64_VALUE -> plain(constant.int64Value());
+            case DOUBLE_VALUE -> plain(constant.doubleValue());
+            default -> Double.NaN;
+        };
+    }
+
     private static @Nullable String field(CelExpr expression) {
         return expression.getKind() == CelExpr.ExprKind.Kind.SELECT
                         && !expression.select().testOnly()
@@ -86,12 +114,7 @@ final class Comparisons {
 
     private static @Nullable Test order(List<CelExpr> arguments, IntPredicate accepts) {
         String field = field(arguments.get(0));
-        CelConstant constant = arguments.get(1).constantOrDefault();
-        double bound = switch (constant.getKind()) {
-            case INT64_VALUE -> plain(constant.int64Value());
-            case DOUBLE_VALUE -> plain(constant.doubleValue());
-            default -> Double.NaN;
-        };
+        double bound = bound(arguments.get(1).constantOrDefault());
         if (field == null || Double.isNaN(bound)) {
             return null;
         }
@@ -102,7 +125,7 @@ final class Comparisons {
     }
 
     /** The number, or NaN for what needs care: no number, a huge one, or negative zero. */
-    private static double plain(@Nullable Object content) {
+    static double plain(@Nullable Object content) {
         double number = content instanceof Number known ? known.doubleValue() : Double.NaN;
         return Math.abs(number) < EXACT_IN_DOUBLE && Double.compare(number, -0.0) != 0 ? number : Double.NaN;
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.automaton;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
@@ -45,6 +46,7 @@ final class Expression {
     private final CelExpr syntax;
     private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
+    private final ImmutableSetMultimap<String, Object> comparedConstants;
 
     /** Whether it needs a {@link LargeStack} whatever its items are. */
     private final boolean deep;
@@ -61,6 +63,7 @@ final class Expression {
         mayExceedJson = !SCALARS.contains(tree.getResultType().kind())
                 && tree.getTypeMap().values().stream().anyMatch(type -> BEYOND_JSON.contains(type.kind()));
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
+        comparedConstants = shortCut == null ? ImmutableSetMultimap.of() : Comparisons.constants(syntax);
         deep = CelNavigableExpr.fromExpr(syntax)
                         .allNodes()
                         .mapToInt(node -> levels(node.expr()))
@@ -110,6 +113,24 @@ final class Expression {
             return new Expression(text, variables, subtree, Expressions.program(subtree));
         } catch (CelEvaluationException e) {
             throw failure(e);
+        }
+    }
+
+    /** See {@link Comparisons#constants}. Empty if it has another shape. */
+    ImmutableSetMultimap<String, Object> comparedConstants() {
+        return comparedConstants;
+    }
+
+    /** Whether its comparisons alone decide on the item. */
+    boolean isPlainOn(Effort effort, Value item) {
+        effort.enter();
+        try {
+            effort.read(item.size());
+            return shortCut != null && shortCut.apply(item) != null;
+        } catch (IOException _) {
+            return false;
+        } finally {
+            effort.leave();
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Finds each step afresh: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
+/** Finds each step that it has not cached: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
 final class SearchAutomaton implements Automaton {
     /** Choices multiply, and while a part is out of sight they may all be in vain. */
     private static final int MAX_DOUBTS = 32;
@@ -35,6 +35,7 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Outlets outlets;
     private final @Nullable Judge judge;
     private final @Nullable Overruled overruled;
+    private final @Nullable StepCache cache;
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
     private @Nullable Sieves sieves;
@@ -54,6 +55,7 @@ final class SearchAutomaton implements Automaton {
         seeds = new Seeds(circuit, ages, this::open);
         search = new Search(circuit, view, preferences, true, effort);
         effects = new Effects(circuit, seen);
+        cache = outlets == null ? new StepCache(circuit, view, effort) : null;
         hasRoutedRivals = circuit.has(Kind.ROUTER)
                 && Arrays.stream(circuit.kind).filter(Kind.SOURCE::equals).count() > 1;
         changed = new IntSet(circuit.atoms);
@@ -176,12 +178,26 @@ final class SearchAutomaton implements Automaton {
 
     private boolean searchAll(Leniency leniency, Step step) {
         for (int seed = seeds.poll(); seed != Circuit.NONE; seed = seeds.poll()) {
-            if (searchFrom(seed, leniency, step, hasRoutedRivals)) {
+            if (cache == null ? searchFrom(seed, leniency, step, hasRoutedRivals) : recallOrSearch(cache, seed, step)) {
                 changed.add(seed);
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean recallOrSearch(StepCache known, int seed, Step step) {
+        if (known.recall(seed, step)) {
+            // Of all that a search would colour, only the source has a turn to lose.
+            search.reset();
+            search.colouring.setMode(seed, 0, Causes.NONE);
+            return true;
+        }
+        boolean found = searchFrom(seed, Leniency.NONE, step, false);
+        if (found) {
+            known.offer(seed, search.colouring, step);
+        }
+        return found;
     }
 
     /** Candidates may exist though none was allowed. While something is uncertain, only a reason can change that. */
