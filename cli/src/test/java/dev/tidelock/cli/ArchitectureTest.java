@@ -127,6 +127,7 @@ class ArchitectureTest {
                 .extracting(JavaMethod::getName)
                 .containsExactlyInAnyOrder(
                         "nanos",
+                        "epochMillis",
                         "turnNanos",
                         "patienceNanos",
                         "runAside",

@@ -115,7 +115,7 @@ public final class ConnectorCheck {
     private static void checkFifo(Primitive.Fifo fifo) {
         require(
                 fifo.capacity() >= 1 && fifo.capacity() <= ConnectorLimits.FIFO_PLACES,
-                "a fifo has from 1 to 1,000,000 places");
+                "a fifo has from 1 to 1,000,000,000 places");
         require(whole(fifo.initial(), "items").size() <= fifo.capacity(), "the fifo has more items than places");
         fifo.initial().forEach(ConnectorCheck::checkItem);
     }

@@ -53,9 +53,9 @@ class BuffersTest {
 
     @Test
     void fusingStopsAtTheLargestCapacity() {
-        assertThat(buffers(plan(compile("t(x[0], x[5]) { fifo<400000>(x[i-1], x[i]) | i : <1..5> }"))))
+        assertThat(buffers(plan(compile("t(x[0], x[5]) { fifo<400000000>(x[i-1], x[i]) | i : <1..5> }"))))
                 .extracting(Buffer::capacity)
-                .containsExactly(800_000, 800_000, 400_000);
+                .containsExactly(800_000_000, 800_000_000, 400_000_000);
     }
 
     @Test

@@ -28,7 +28,7 @@ class ConnectorCheckTest {
         "operation":"PUT"    @ "operation":null        @ has no operation
         "inputs":[0],"outputs":[1] @ "inputs":[9],"outputs":[1] @ there is no node 9
         "inputs":[0],"outputs":[1] @ "inputs":[],"outputs":[1]  @ a Fifo cannot have 0 inputs
-        "capacity":1         @ "capacity":0            @ from 1 to 1,000,000 places
+        "capacity":1         @ "capacity":0            @ from 1 to 1,000,000,000 places
         "initial":["1"]      @ "initial":["1","2"]     @ more items than places
         "initial":["1"]      @ "initial":["1 2"]       @ is not JSON
         value > 1            @ value >                 @ is not a valid CEL expression

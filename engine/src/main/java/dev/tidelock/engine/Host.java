@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Patience;
+import java.util.concurrent.TimeUnit;
 
 /** What an engine borrows from its host, having no clock, thread or failure detector of its own. */
 public interface Host {
@@ -34,6 +35,11 @@ public interface Host {
 
     /** A clock that goes on within a turn. It only shares out the processor. Jobs read it too. */
     long nanos();
+
+    /** The time of day, in the turn of that time. It only dates items for reports, so it may jump. */
+    default long epochMillis(long nowNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
 
     /** About how long a turn may fire, and a search may go on within it. With 0, every search is made aside. */
     default long turnNanos() {

@@ -87,7 +87,7 @@ class DiagnosticsTest {
         t(a) { | i : <1..9999>, j : <1..9999> }                    @ assignments from one predicate
         t(a) { f<60>(a) } f<n:int>(a) { if n > 0 { f<n-1>(a) f<n-1>(a) } } @ steps to expand
         t(a) { f<"x">(a) } f<s:string>(a) { f<s + s>(a) }          @ characters in a string
-        t(a) { fifo<1000001>(a, b) }                               @ places in a fifo
+        t(a) { fifo<1000000001>(a, b) }                            @ places in a fifo
         """)
     void refusesRunawaysAgainstALimit(String text, String limit) {
         assertThat(error(text)).contains("over the limit of", limit);

@@ -344,6 +344,11 @@ public final class EngineHost implements Leadership {
         }
 
         @Override
+        public long epochMillis(long nowNanos) {
+            return System.currentTimeMillis();
+        }
+
+        @Override
         public void runAside(long deployment, Job job) {
             jobs.start(deployment, job);
         }

@@ -56,6 +56,10 @@ public final class BufferEnd extends OwnEnd {
     /** Only at the end by which items leave this shard, and null until the buffer has been long. */
     private @Nullable Pager pager;
 
+    /** Only at the end that is weighed, while some items have no date. */
+    @Nullable
+    AgeWatch ageWatch;
+
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
@@ -177,10 +181,24 @@ public final class BufferEnd extends OwnEnd {
         return Math.min(1, Math.max(places, bytes));
     }
 
+    /** How long the first item has been on this side of the buffer, or 0. It may be a second, or a tenth, too much. */
+    public long oldestAgeMillis() {
+        var items = store.items();
+        if (items.oldestEpochMillis().isPresent()) {
+            return Math.max(
+                    0, region.context.epochMillis() - items.oldestEpochMillis().getAsLong());
+        }
+        AgeWatch watch = weight == null && twin != null ? twin.ageWatch : ageWatch;
+        return watch == null || items.size() == 0 ? 0 : watch.ageMillis();
+    }
+
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
     void weigh() {
         if (weight != null) {
             var items = store.items();
+            if (ageWatch == null && AgeWatch.isNeeded(items)) {
+                ageWatch = new AgeWatch(this);
+            }
             var _ = weight.weigh(items.heapBytes());
             if (items.hasChunks()
                     || items.heapBytes() > region.context.host.chunks().headBytes()) {

@@ -135,6 +135,9 @@ public sealed interface Effect {
     /** Adds {@code count} of a chunk's items to a buffer, leaving out the first {@code skip}. The file must come by another way. */
     record AppendChunk(int end, Chunk chunk, int skip, int count) implements Effect {}
 
+    /** A buffer's undated items, but for the last {@code newer}, began to come at this time by their leader's clock. */
+    record Stamp(int end, long newer, long epochMillis) implements Effect {}
+
     /** The other half of a split buffer has saved the items below {@code index}. */
     record Delivered(int end, long index) implements Effect {}
 

@@ -57,6 +57,7 @@ public final class Format {
     static final int SAVE_AT = 39;
     static final int SEAL = 41;
     static final int APPEND_CHUNK = 42;
+    static final int STAMP = 50;
 
     // Only in the snapshots of restored shards, from version 5 on.
     static final int SKIP_TERMS = 40;

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class Items {
 
     /** Null in place of empty. None of them is empty, and the last is of a chunk. */
     private @Nullable Deque<Segment> segments;
+
+    /** Null in place of empty. */
+    private @Nullable Stamps stamps;
 
     private long looseBytes;
     private long chunkBytes;
@@ -93,6 +97,21 @@ public final class Items {
         return looseBytes;
     }
 
+    /** Of the chunks, each in full. */
+    public long diskBytes() {
+        return chunkBytes;
+    }
+
+    /** The items from the start up to this index have an {@link Effect.Stamp}. */
+    public long stampedEnd() {
+        return stamps == null ? start() : stamps.end();
+    }
+
+    /** When the first item came, if it has been stamped. */
+    public OptionalLong oldestEpochMillis() {
+        return stamps == null ? OptionalLong.empty() : OptionalLong.of(stamps.oldestMillis());
+    }
+
     /** What the loose and the loaded items take of the heap, if none is shared. */
     public long heapBytes() {
         return tailHeapBytes + segmentHeapBytes;
@@ -147,6 +166,7 @@ public final class Items {
             }
         }
         runs.add(appends(end, copy(tail, Math.max(from, tail.start()), to)));
+        runs.add(stamps == null ? List.of() : stamps.describe(end, from, to));
         return Iterables.concat(runs);
     }
 
@@ -188,6 +208,13 @@ public final class Items {
         dropFromTail(stop);
     }
 
+    void stamp(long newer, long epochMillis) {
+        if (end() - newer > stampedEnd()) {
+            stamps = stamps == null ? new Stamps() : stamps;
+            stamps.add(end() - newer, epochMillis);
+        }
+    }
+
     void dropBefore(long index) {
         while (segments != null && segments.element().start() < index) {
             Segment first = segments.element();
@@ -199,6 +226,10 @@ public final class Items {
             }
         }
         dropFromTail(index);
+        if (stamps != null) {
+            stamps.dropBefore(index);
+            stamps = stamps.isEmpty() ? null : stamps;
+        }
     }
 
     void restart(long index) {

@@ -189,6 +189,7 @@ public final class PartStore {
             case Effect.Generation next -> ends.get(next.end()).generations().set(next);
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
+            case Effect.Stamp stamp -> ends.get(stamp.end()).items().stamp(stamp.newer(), stamp.epochMillis());
             case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
             case Effect.AppendChunk append ->
                 ends.get(append.end()).items().add(append.chunk(), append.skip(), append.count());

@@ -93,6 +93,7 @@ public final class RecordReader {
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
             case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
+            case Format.STAMP -> new Effect.Stamp(end(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
             case Format.REVISION -> new Effect.Revision(small(), number());

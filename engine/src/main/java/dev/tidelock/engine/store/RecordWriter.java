@@ -110,6 +110,7 @@ public final class RecordWriter {
                 chunk(append.chunk());
                 numbers(append.skip(), append.count());
             }
+            case Effect.Stamp stamp -> numbers(Format.STAMP, stamp.end(), stamp.newer(), stamp.epochMillis());
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
             case Effect.Credit credit ->
                 numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());

@@ -93,6 +93,11 @@ public final class Context {
         return tickets;
     }
 
+    /** See {@link Host#epochMillis}. */
+    public long epochMillis() {
+        return host.epochMillis(nowNanos);
+    }
+
     public RoundId newRound(int region, Chain self) {
         return new RoundId(region, self.shard(), self.term(), ++rounds);
     }

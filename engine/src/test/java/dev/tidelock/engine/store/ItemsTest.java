@@ -50,6 +50,24 @@ class ItemsTest {
         }
     }
 
+    @Test
+    void aWeekOfStampsIsThinnedAndStillDatesEveryItemWithinATenth() {
+        int seconds = 7 * 24 * 3600;
+        for (int second = 0; second < seconds; second += 10) {
+            leader.add(Value.NULL);
+            leader.stamp(0, 1000L * second);
+        }
+        assertThat(leader.describe(0, leader.start(), leader.end()))
+                .filteredOn(Effect.Stamp.class::isInstance)
+                .hasSize(256);
+        for (int second = 0; second < seconds; second += 10) {
+            long age = seconds - leader.oldestEpochMillis().orElseThrow() / 1000;
+            assertThat(age).isBetween((long) seconds - second, (seconds - second) * 11L / 10);
+            leader.dropBefore(leader.start() + 1);
+        }
+        assertThat(leader.oldestEpochMillis()).isEmpty();
+    }
+
     private void change(Value item) {
         switch (random.nextInt(12)) {
             case 0 -> {

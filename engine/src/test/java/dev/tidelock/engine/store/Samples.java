@@ -69,6 +69,7 @@ final class Samples {
                 new Effect.Append(POP, BYTES),
                 new Effect.Seal(POP, 0, chunk),
                 new Effect.AppendChunk(POP, chunk, 1, 1),
+                new Effect.Stamp(POP, 1, 1_800_000_000_000L),
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
                 new Effect.Time(9_000_000_000L),
                 new Effect.Credit(PUSH, 9, 2, -1),

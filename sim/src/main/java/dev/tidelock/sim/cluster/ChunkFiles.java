@@ -38,7 +38,7 @@ final class ChunkFiles implements ChunkSink {
 
     /** Whether it is loose or sealed. */
     Value item(Items items, long index) {
-        return Iterables.getOnlyElement(items.describe(0, index, index + 1)) instanceof Effect.AppendChunk sealed
+        return Iterables.get(items.describe(0, index, index + 1), 0) instanceof Effect.AppendChunk sealed
                 ? read(sealed.chunk()).get(sealed.skip())
                 : items.at(index);
     }
