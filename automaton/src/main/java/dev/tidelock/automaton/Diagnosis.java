@@ -102,6 +102,9 @@ final class Diagnosis {
                     : all(operands.getFirst(), reads);
         }
         Expression operation = operation(part.call());
+        if (operation == null) {
+            return all(part, reads);
+        }
         boolean leftFits =
                 standIns(values[0]).anyMatch(other -> attempt(operation, Map.of("x", values[0], "y", other)) != null);
         boolean rightFits =
@@ -131,13 +134,14 @@ final class Diagnosis {
         return all(loop.iterRange(), reads);
     }
 
-    /** The call on {@code x} and {@code y}. A logical one is made to need both. */
-    private static Expression operation(CelExpr.CelCall call) {
+    /** The call on {@code x} and {@code y}. A logical one is made to need both. Null if only a macro can spell it. */
+    private static @Nullable Expression operation(CelExpr.CelCall call) {
         String function = call.function();
         String text = Operator.lookupBinaryOperator(function)
                 .map(sign -> sign.equals("&&") || sign.equals("||") ? "!x == !y" : "x " + sign + " y")
-                .orElse("x." + function + "(y)");
-        return Expressions.compile(text, List.of("x", "y"));
+                .orElse(call.target().isPresent() ? "x." + function + "(y)" : function + "(x, y)");
+        List<String> operands = List.of("x", "y");
+        return Expressions.problem(text, operands).isPresent() ? null : Expressions.compile(text, operands);
     }
 
     /** If any second operand makes a function of the language work on this one, one of these does. */

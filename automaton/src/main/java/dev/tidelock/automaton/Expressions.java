@@ -14,8 +14,7 @@ import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompilerBuilder;
-import dev.cel.parser.CelMacro;
-import dev.cel.parser.CelStandardMacro;
+import dev.cel.extensions.CelExtensions;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Value;
@@ -24,7 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 
-/** The one CEL environment: standard functions and macros over JSON values, with a bounded cost. */
+/** The one CEL environment: standard functions, macros and extensions over JSON values, with a bounded cost. */
 public final class Expressions {
     /** The name by which a filter or transformer knows its item. */
     static final String ITEM = "value";
@@ -50,9 +49,14 @@ public final class Expressions {
                     .comprehensionMaxIterations(MAX_ITERATIONS)
                     .maxRegexProgramSize(MAX_REGEX_INSTRUCTIONS)
                     .build())
-            .addMacros(CelStandardMacro.STANDARD_MACROS.stream()
-                    .map(macro -> untyped(macro.getDefinition()))
-                    .toList())
+            .addCompilerLibraries(
+                    CelExtensions.strings(),
+                    CelExtensions.math(),
+                    CelExtensions.lists(),
+                    CelExtensions.optional(),
+                    new UntypedMacros())
+            .addRuntimeLibraries(
+                    CelExtensions.strings(), CelExtensions.math(), CelExtensions.lists(), CelExtensions.optional())
             .build();
 
     private static final Cache<Source, Expression> COMPILED = CacheBuilder.newBuilder()
@@ -136,21 +140,7 @@ public final class Expressions {
         return CEL.createProgram(tree);
     }
 
-    /**
-     * Gives a macro's variable no type, as an item has none. Otherwise each {@code .map(x, {x: x})} doubles the size of a
-     * type, and nothing can stop the check.
-     */
-    private static CelMacro untyped(CelMacro macro) {
-        return macro.isReceiverStyle()
-                ? CelMacro.newReceiverMacro(
-                        macro.getFunction(),
-                        macro.getArgumentCount(),
-                        (factory, range, arguments) -> macro.getExpander()
-                                .expandMacro(factory, factory.newGlobalCall("dyn", range), arguments))
-                : macro;
-    }
-
-    /** The library compiles a constant pattern when it makes the program. {@link Meter} screens the others. */
+    /** The library compiles a constant pattern when it makes the program. {@link Meter} screens only computed operands. */
     private static void screen(CelExpr.CelCall call) {
         if (call.function().equals("matches")) {
             CelConstant pattern = call.args().getLast().constantOrDefault();
@@ -159,6 +149,11 @@ public final class Expressions {
             if (problem != null) {
                 throw new IllegalArgumentException(problem);
             }
+        }
+        if (CallCosts.isPriced(call.function())
+                && Meter.computedOperands(call).isEmpty()
+                && CallCosts.of(call, _ -> "") > Meter.MAX_COST) {
+            throw new IllegalArgumentException(Meter.EXCEEDED);
         }
     }
 }

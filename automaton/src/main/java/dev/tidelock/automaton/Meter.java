@@ -1,6 +1,6 @@
 package dev.tidelock.automaton;
 
-import dev.cel.common.ast.CelConstant;
+import com.google.common.collect.Iterables;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.values.CelByteString;
@@ -10,7 +10,10 @@ import dev.cel.runtime.CelRuntime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -22,14 +25,9 @@ import java.util.stream.Collectors;
 final class Meter implements CelEvaluationListener {
     static final String EXCEEDED = "it costs more than the limit for one evaluation";
 
-    private static final long MAX_COST = 4_000_000;
-    private static final int CHARACTERS_PER_UNIT = 4;
-    private static final int COMPARISONS_PER_UNIT = 256;
-    private static final int REGEX_STEPS_PER_UNIT = 16;
-    private static final int UNITS_PER_COMPILED_CHARACTER = 64;
+    static final long MAX_COST = 4_000_000;
+
     private static final int WALKED_ELEMENTS_PER_UNIT = 16;
-    /** A duration's parser copies the rest of its text at each part, which costs like searching the text for itself. */
-    private static final Set<String> SEARCHES = Set.of("contains", "matches", "duration");
 
     private static final ScopedValue<Meter> RUNNING = ScopedValue.newInstance();
 
@@ -39,13 +37,14 @@ final class Meter implements CelEvaluationListener {
      * What is special in one expression, by the ids of its parts.
      *
      * @param free those whose results are not walked: what is only looked into or passed on, and a macro's growing result
-     * @param searches the calls that search a text, by the operand that is evaluated last
+     * @param priced the calls that {@link CallCosts} prices, by each operand that is no constant
+     * @param fixed the prices of such calls on constants alone
      */
-    record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> searches) {}
+    record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> priced, Map<Long, Long> fixed) {}
 
     private final Tariff tariff;
     private final Effort effort;
-    private final Map<Long, String> texts = new HashMap<>();
+    private final Map<Long, Object> operands = new HashMap<>();
     private long cost;
     private long spent;
     private long walkedElements;
@@ -56,8 +55,9 @@ final class Meter implements CelEvaluationListener {
     }
 
     static Tariff tariff(CelExpr root) {
-        Map<Long, CelExpr.CelCall> searches = new HashMap<>();
+        Map<Long, CelExpr.CelCall> priced = new HashMap<>();
         Set<Long> free = new HashSet<>();
+        Map<Long, Long> fixed = new HashMap<>();
         var expressions = CelNavigableExpr.fromExpr(root)
                 .allNodes()
                 .map(CelNavigableExpr::expr)
@@ -65,17 +65,20 @@ final class Meter implements CelEvaluationListener {
         Set<String> accumulators = expressions.stream()
                 .filter(expression -> expression.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION)
                 .map(expression -> expression.comprehension().accuVar())
+                // Some macros bind a name of the author's in this way.
+                .filter(name -> name.startsWith("@"))
                 .collect(Collectors.toSet());
         for (CelExpr expression : expressions) {
             CelExpr.CelCall call = expression.callOrDefault();
             if (expression.getKind() == CelExpr.ExprKind.Kind.SELECT) {
                 free.add(expression.select().operand().id());
-            } else if (SEARCHES.contains(call.function())) {
-                // The library does not report constants.
-                CelExpr sought = call.args().getLast();
-                searches.put((sought.getKind() == CelExpr.ExprKind.Kind.CONSTANT ? subject(call) : sought).id(), call);
+            } else if (CallCosts.isPriced(call.function())) {
+                computedOperands(call).forEach(operand -> priced.put(operand.id(), call));
+                if (computedOperands(call).isEmpty()) {
+                    fixed.put(expression.id(), CallCosts.of(call, _ -> ""));
+                }
             } else if (LOOK_UPS.contains(call.function())) {
-                free.add(subject(call).id());
+                free.add(Reads.operands(call).getFirst().id());
             } else if (call.function().equals("dyn")
                     || accumulators.contains(expression.identOrDefault().name())
                     || call.args().stream()
@@ -84,7 +87,7 @@ final class Meter implements CelEvaluationListener {
                 free.add(expression.id());
             }
         }
-        return new Tariff(Set.copyOf(free), Map.copyOf(searches));
+        return new Tariff(Set.copyOf(free), Map.copyOf(priced), Map.copyOf(fixed));
     }
 
     Object run(CelRuntime.Program program, Map<String, Object> bindings) throws CelEvaluationException {
@@ -109,59 +112,44 @@ final class Meter implements CelEvaluationListener {
 
     @Override
     public void callback(CelExpr expression, Object result) {
-        if (result instanceof String text && !tariff.searches().isEmpty()) {
-            texts.put(expression.id(), text);
-            CelExpr.CelCall search = tariff.searches().get(expression.id());
-            if (search != null) {
-                cost += searchCost(search);
+        if (tariff.priced().containsKey(expression.id())) {
+            operands.put(expression.id(), result);
+            CelExpr.CelCall call = tariff.priced().get(expression.id());
+            if (computedOperands(call).getLast().id() == expression.id()) {
+                cost += CallCosts.of(call, operand -> operands.getOrDefault(operand.id(), ""));
             }
         }
-        charge(tariff.free().contains(expression.id()) ? true : result);
-    }
-
-    /** A search costs the product of its operands' sizes, so it is charged before it begins. */
-    private long searchCost(CelExpr.CelCall search) {
-        String sought = text(search.args().getLast());
-        long length = text(subject(search)).length();
-        if (!search.function().equals("matches")) {
-            return length * sought.length() / COMPARISONS_PER_UNIT;
-        }
-        if (Regexes.problem(sought) != null) {
-            return MAX_COST;
-        }
-        int instructions = Math.min(
-                Expressions.MAX_REGEX_INSTRUCTIONS, sought.contains("{") ? Integer.MAX_VALUE : sought.length());
-        // Only a constant pattern is compiled just once.
-        long compiling = search.args().getLast().getKind() == CelExpr.ExprKind.Kind.CONSTANT
-                ? 0
-                : Regexes.unrolledCharacters(sought) + (long) sought.length() * UNITS_PER_COMPILED_CHARACTER;
-        return compiling + length * instructions / REGEX_STEPS_PER_UNIT;
-    }
-
-    private static CelExpr subject(CelExpr.CelCall call) {
-        return call.target().orElseGet(() -> call.args().getFirst());
-    }
-
-    private String text(CelExpr operand) {
-        return operand.constantOrDefault().getKind() == CelConstant.Kind.STRING_VALUE
-                ? operand.constant().stringValue()
-                : texts.getOrDefault(operand.id(), "");
-    }
-
-    private void charge(Object result) {
-        cost++;
-        switch (result) {
-            case String text -> cost += text.length() / CHARACTERS_PER_UNIT;
-            case CelByteString bytes -> cost += bytes.size() / CHARACTERS_PER_UNIT;
-            case Collection<?> list -> list.forEach(this::charge);
-            case Map<?, ?> map ->
-                map.forEach((key, content) -> {
-                    charge(key);
-                    charge(content);
-                });
-            default -> {}
-        }
+        cost += tariff.fixed().getOrDefault(expression.id(), 0L);
+        cost += tariff.free().contains(expression.id()) ? 1 : units(result, MAX_COST - cost);
         requireWithinLimit();
+    }
+
+    /** The library does not report constants. */
+    static List<CelExpr> computedOperands(CelExpr.CelCall call) {
+        return Reads.operands(call).stream()
+                .filter(operand -> operand.getKind() != CelExpr.ExprKind.Kind.CONSTANT)
+                .toList();
+    }
+
+    /** It stops counting once it is past {@code enough}, since a value may hold one part any number of times. */
+    static long units(Object value, long enough) {
+        return 1
+                + switch (value) {
+                    case String text -> text.length() / CallCosts.CHARACTERS_PER_UNIT;
+                    case CelByteString bytes -> bytes.size() / CallCosts.CHARACTERS_PER_UNIT;
+                    case Collection<?> list -> unitsOfAll(list, enough);
+                    case Map<?, ?> map -> unitsOfAll(Iterables.concat(map.keySet(), map.values()), enough);
+                    case Optional<?> optional when optional.isPresent() -> units(optional.get(), enough);
+                    default -> 0L;
+                };
+    }
+
+    private static long unitsOfAll(Iterable<?> values, long enough) {
+        long sum = 0;
+        for (Iterator<?> each = values.iterator(); sum <= enough && each.hasNext(); ) {
+            sum += units(each.next(), enough - sum);
+        }
+        return sum;
     }
 
     private void requireWithinLimit() {

@@ -64,12 +64,15 @@ record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops) {
     /** The parts directly below one. A method's receiver is the first. */
     static List<CelExpr> operands(CelExpr part) {
         return part.getKind() == CelExpr.ExprKind.Kind.CALL
-                ? Stream.concat(part.call().target().stream(), part.call().args().stream())
-                        .toList()
+                ? operands(part.call())
                 : CelNavigableExpr.fromExpr(part)
                         .children()
                         .map(CelNavigableExpr::expr)
                         .toList();
+    }
+
+    static List<CelExpr> operands(CelExpr.CelCall call) {
+        return Stream.concat(call.target().stream(), call.args().stream()).toList();
     }
 
     private static List<Object> below(Object key, List<Object> path) {

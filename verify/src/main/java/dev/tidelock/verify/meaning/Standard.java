@@ -2,7 +2,11 @@ package dev.tidelock.verify.meaning;
 
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.compiler.CelCompilerLibrary;
+import dev.cel.extensions.CelExtensions;
 import dev.cel.parser.CelMacro;
+import dev.cel.parser.CelParserBuilder;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelStandardFunctions;
@@ -19,7 +23,7 @@ import java.util.Set;
 
 /** What CEL's standard says, where the library says otherwise: numbers lie on one line, and texts are code points. */
 @SuppressWarnings("Immutable") // The sets that the operators close over are unmodifiable.
-final class Standard {
+final class Standard implements CelCompilerLibrary {
     /** Beyond every finite double. */
     private static final BigDecimal INFINITY = BigDecimal.TEN.pow(400);
 
@@ -49,12 +53,35 @@ final class Standard {
 
     static CelBuilder applyTo(CelBuilder builder) {
         Standard standard = new Standard();
-        CelStandardMacro.STANDARD_MACROS.forEach(macro -> builder.addMacros(overAnyRange(macro.getDefinition())));
-        return builder.addFunctionBindings(standard.bindings)
+        return builder.addCompilerLibraries(
+                        CelExtensions.strings(),
+                        CelExtensions.math(),
+                        CelExtensions.lists(),
+                        CelExtensions.optional(),
+                        standard)
+                .addRuntimeLibraries(
+                        CelExtensions.strings(), CelExtensions.math(), CelExtensions.lists(), CelExtensions.optional())
+                .addFunctionBindings(standard.bindings)
                 .setStandardFunctions(CelStandardFunctions.newBuilder()
                         .filterFunctions((_, overload) ->
                                 !standard.replaced.contains(overload.toString().toLowerCase(Locale.ROOT)))
                         .build());
+    }
+
+    @Override
+    public void setParserOptions(CelParserBuilder parser) {
+        CelStandardMacro.STANDARD_MACROS.forEach(macro -> parser.addMacros(overAnyRange(macro.getDefinition())));
+        CelExtensions.lists().macros().forEach(macro -> parser.addMacros(overAnyRange(macro)));
+        CelExtensions.optional().macros().forEach(macro -> parser.addMacros(overAnyOptional(macro)));
+    }
+
+    /** Its range becomes {@code true ? range : optional.of(dyn(0))}. */
+    private static CelMacro overAnyOptional(CelMacro macro) {
+        return CelMacro.newReceiverMacro(macro.getFunction(), macro.getArgumentCount(), (nodes, range, rest) -> {
+            CelExpr other = nodes.newGlobalCall("optional.of", nodes.newGlobalCall("dyn", nodes.newIntLiteral(0)));
+            return macro.getExpander()
+                    .expandMacro(nodes, nodes.newGlobalCall("_?_:_", nodes.newBoolLiteral(true), range, other), rest);
+        });
     }
 
     /** With typed variables, the type check can take exponential time. */

@@ -38,6 +38,7 @@ class ExpressionTest {
                 "!(value / 0.0 > 1) && !(1 <= value / 0.0) && dyn(value / 0.0) != 1 && 1 < 1.0 / value",
                 "9007199254740993 > value + 9007199254740992.0 && 9007199254740993 != dyn(9007199254740992.0)",
                 "'\\uff21' < '😀' && double('1.5') == 1.5 && double(dyn(1)) == 1.0",
+                "{'a': 'x'}.?a.optMap(a, a + a).value().split('') == ['x', 'x'] && math.abs(value) in lists.range(1)",
                 "size([]" + ".map(x,{x:x})".repeat(50) + ") == 0")) {
             assertThat(Expression.overItem(truth).holds(Value.json("0.0")))
                     .as(truth)
