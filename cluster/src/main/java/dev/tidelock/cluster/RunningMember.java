@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.cluster.shard.ChunkRepair;
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDesk;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -107,6 +108,7 @@ final class RunningMember implements Member {
         Tally tally = new Tally();
         copies = new Copies(transport, replication, folder, view, leaders, tally, controller, this::isCleared);
         pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
+        pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
@@ -131,6 +133,9 @@ final class RunningMember implements Member {
         new Captures(self.id(), copies, calls).serve();
         new Loads(copies, view, follower::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);
+        ChunkRepair repair = new ChunkRepair(copies);
+        repair.start();
+        pieces.register(repair::close);
         startCheck.start();
         steward.start();
         pieces.register(steward::close);

@@ -61,7 +61,7 @@ public interface ShardState {
     /** The state at one point of the log. */
     interface Snapshot {
         /**
-         * It first {@linkplain ChunkSink#sync syncs} its chunks. It flushes the stream between stretches that later snapshots are
+         * It flushes the stream between stretches that later snapshots are
          * likely to repeat.
          */
         void writeTo(OutputStream out) throws IOException;

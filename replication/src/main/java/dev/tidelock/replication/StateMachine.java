@@ -1,5 +1,7 @@
 package dev.tidelock.replication;
 
+import com.google.common.hash.HashCode;
+import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +20,14 @@ public interface StateMachine {
      * @param record from its position to its limit; it has a backing array, which must not be changed
      */
     void apply(ByteBuffer record);
+
+    /** The copy has opened its files. It comes before any record, and again after each disk fault. */
+    default void attach(Chunks chunks) {}
+
+    /** The chunks that the state lists now. Any thread may ask. */
+    default Set<HashCode> chunks() {
+        return Set.of();
+    }
 
     /** False while the latest records are only part of a change. The log is then kept, and the snapshot is put off. */
     default boolean canSnapshot() {
@@ -59,5 +69,10 @@ public interface StateMachine {
     @FunctionalInterface
     interface Snapshot {
         void writeTo(OutputStream output) throws IOException;
+
+        /** The chunks that it lists. */
+        default Set<HashCode> chunks() {
+            return Set.of();
+        }
     }
 }

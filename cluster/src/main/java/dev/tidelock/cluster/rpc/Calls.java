@@ -25,7 +25,11 @@ public final class Calls implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public Calls(Transport transport) {
-        exchanges = new Exchanges(transport);
+        this(transport, Channels.CALLS);
+    }
+
+    public Calls(Transport transport, int channel) {
+        exchanges = new Exchanges(transport, channel);
     }
 
     /** For calls of plain bytes, which are handled on the loop. */

@@ -7,5 +7,8 @@ public final class Channels {
     static final int CALLS = 2;
     public static final int LOSSES = 3;
 
+    /** Calls of their own, so that no other call waits behind a chunk. */
+    public static final int CHUNKS = 4;
+
     private Channels() {}
 }

@@ -40,6 +40,7 @@ final class Exchanges {
     private record Failure(ClusterException.Kind kind, String message) {}
 
     private final Transport transport;
+    private final int channel;
     private final Loop loop;
     private final Loop.Alarm expiry;
     private final Map<String, Service.Handler> handlers = new ConcurrentHashMap<>();
@@ -54,11 +55,12 @@ final class Exchanges {
     /** Starts anywhere, so that nothing meant for an earlier run of this server matches. */
     private long lastId = new SecureRandom().nextLong();
 
-    Exchanges(Transport transport) {
+    Exchanges(Transport transport, int channel) {
+        this.channel = channel;
         this.transport = transport;
         loop = transport.loop();
         expiry = loop.alarm(this::expire);
-        transport.onMessage(Channels.CALLS, this::receive);
+        transport.onMessage(channel, this::receive);
         transport.onPeerLost(this::lost);
     }
 
@@ -231,7 +233,7 @@ final class Exchanges {
         head.put(kind).putLong(key.id()).put((byte) label.length).put(label);
         transport.send(
                 key.server(),
-                Channels.CALLS,
+                channel,
                 UnsafeByteOperations.unsafeWrap(head.array()).concat(body));
     }
 

@@ -52,6 +52,7 @@ public final class Copies {
     private final Fitness fitness;
     private final LossNotices notices;
     private final DataFolder folder;
+    private final ChunkTransfers transfers;
 
     public Copies(
             Transport transport,
@@ -67,12 +68,14 @@ public final class Copies {
         notices = new LossNotices(transport, leaders, this::host);
         fitness = new Fitness(folder);
         this.folder = folder;
+        transfers = new ChunkTransfers(transport, view, leaders, this);
         this.context = new Copy.Context(
                 transport.loop(),
                 folder.directory(),
                 view,
                 leaders,
                 new Frames(transport, leaders, running::get, tally),
+                transfers,
                 tally,
                 duty,
                 cleared);
@@ -86,6 +89,18 @@ public final class Copies {
     public @Nullable Copy get(int shard) {
         Copy copy = running.get(shard);
         return copy != null && copy.started() ? copy : null;
+    }
+
+    Copy require(int shard) {
+        Copy copy = get(shard);
+        if (copy == null) {
+            throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));
+        }
+        return copy;
+    }
+
+    public ChunkTransfers transfers() {
+        return transfers;
     }
 
     public @Nullable EngineHost host(int shard) {

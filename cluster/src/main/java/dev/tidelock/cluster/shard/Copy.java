@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.engine.ChunkIo;
+import java.util.concurrent.Executor;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -53,12 +55,14 @@ public final class Copy implements LocalCopy {
             CatalogView view,
             Leaders leaders,
             Frames frames,
+            ChunkTransfers transfers,
             Tally tally,
             CatalogDuty duty,
             IntPredicate cleared) {}
 
     private final int shard;
     private final Context context;
+    private final CopyChunks chunks;
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
@@ -67,6 +71,7 @@ public final class Copy implements LocalCopy {
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
     private volatile boolean broken;
+    private volatile long headBytes;
     private final EngineTerms terms = new EngineTerms();
 
     /** Evidence that the shard has lost records, and the version of the view when it was seen. */
@@ -77,6 +82,7 @@ public final class Copy implements LocalCopy {
     Copy(int shard, Context context) {
         this.shard = shard;
         this.context = context;
+        chunks = new CopyChunks(hash -> context.transfers().fetch(shard, hash));
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
                 : new ShardMachine(
@@ -84,7 +90,7 @@ public final class Copy implements LocalCopy {
                         terms,
                         feeds,
                         new OverflowFiles(
-                                shard, context.folder(), () -> heapShare().mostInHeapBytes()));
+                                shard, context.folder(), () -> heapShare().mostInHeapBytes()), chunks);
     }
 
     static String groupId(int shard) {
@@ -116,6 +122,10 @@ public final class Copy implements LocalCopy {
 
     StateMachine machine() {
         return machine;
+    }
+
+    CopyChunks chunks() {
+        return chunks;
     }
 
     boolean started() {
@@ -172,7 +182,8 @@ public final class Copy implements LocalCopy {
         }
     }
 
-    private static void limit(Engine engine, HeapShare share) {
+    private void limit(Engine engine, HeapShare share) {
+        headBytes = share.headBytes();
         engine.admin().limitStoredBytes(share.bytes());
         engine.admin().limitWaitingBytes(share.bytes());
         engine.admin().allowStepBytes(share.stepBytes());
@@ -455,6 +466,11 @@ public final class Copy implements LocalCopy {
             stop("a neighbouring shard knows of a later state of " + connector, catalog);
             context.loop().execute(Copy.this::reviewService);
             return false;
+        }
+
+        @Override
+        public ChunkIo chunks(Executor inputs) {
+            return chunks.forEngine(inputs, () -> headBytes);
         }
 
         @Override

@@ -1,17 +1,20 @@
 package dev.tidelock.cluster.shard;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import com.google.common.hash.HashCode;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.store.ChunkFormat;
 import dev.tidelock.model.Value;
-import dev.tidelock.replication.storage.ChunkStore;
+import dev.tidelock.replication.Chunks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -19,41 +22,70 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Joins one copy's state, and its engine while it leads, to its {@link ChunkStore}. Workers encode, hash and wait for the disk. */
+/** Joins one copy's state, and its engine while it leads, to its {@link Chunks}. Workers encode, hash and wait for the disk. */
 final class CopyChunks implements ChunkSink {
     private static final Logger LOG = LoggerFactory.getLogger(CopyChunks.class);
+
+    /** The engine tries again as soon as it hears of a failure, and a read may ask every server. */
+    private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+    /** Gets a chunk from another server. It blocks, and fails with a {@link ClusterException}. */
+    interface Remote {
+        byte[] fetch(HashCode hash);
+    }
 
     private interface Work<T> {
         T run() throws IOException;
     }
 
-    private final ChunkStore store;
-    private final Executor workers;
+    private final Remote remote;
+    private final Executor writers = DiskThreads.named("chunk-write");
+    private final Executor readers = DiskThreads.named("chunk-read");
+    private volatile @Nullable Chunks files;
 
-    /** What the state has sealed and the disk lacks. The log has it too, until a snapshot has been through {@link #sync}. */
-    private final Map<Chunk, List<Value>> unwritten = new ConcurrentHashMap<>();
+    CopyChunks(Remote remote) {
+        this.remote = remote;
+    }
 
-    CopyChunks(ChunkStore store, Executor workers) {
-        this.store = store;
-        this.workers = workers;
+    /** The copy has opened its files, perhaps not for the first time. */
+    void attach(Chunks opened) {
+        files = opened;
+    }
+
+    /** Fails with a {@link ClusterException} until the copy has opened its files. */
+    Chunks files() {
+        Chunks opened = files;
+        if (opened == null) {
+            throw Waiting.unavailable("the copy has yet to open its files");
+        }
+        return opened;
+    }
+
+    /** See {@link Chunks#missing}. */
+    List<HashCode> missing(Collection<HashCode> wanted) {
+        Chunks opened = files;
+        return opened == null ? List.copyOf(wanted) : opened.missing(wanted);
+    }
+
+    boolean has(HashCode hash) {
+        return missing(List.of(hash)).isEmpty();
+    }
+
+    /** See {@link Chunks#pin}. */
+    Runnable pin(Collection<HashCode> hashes) {
+        return files().pin(hashes);
     }
 
     @Override
     public void save(Chunk chunk, List<Value> items) {
-        if (!store.renew(chunk.hash()) && unwritten.putIfAbsent(chunk, items) == null) {
-            start(() -> flush(chunk), Runnable::run, _ -> {}, () -> {});
-        }
+        files().save(chunk.hash(), () -> ChunkFormat.encode(items));
     }
 
-    @Override
-    public void sync(Set<Chunk> chunks) throws IOException {
-        for (Chunk chunk : List.copyOf(unwritten.keySet())) {
-            var _ = flush(chunk);
-        }
-        store.sync(chunks.stream().map(Chunk::hash).toList());
-    }
-
-    /** @param inputs runs the answers on the engine's thread */
+    /**
+     * A sweep may delete what the engine has written before its seal is applied. Applying it then writes the file again.
+     *
+     * @param inputs runs the answers on the engine's thread
+     */
     ChunkIo forEngine(Executor inputs, LongSupplier headBytes) {
         return new ChunkIo() {
             @Override
@@ -63,44 +95,34 @@ final class CopyChunks implements ChunkSink {
 
             @Override
             public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
-                start(() -> put(items), inputs, written, failed);
+                start(writers, () -> Chunk.of(files().put(ChunkFormat.encode(items)), items), written, failed);
             }
 
             @Override
             public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
-                start(() -> load(chunk), inputs, loaded, failed);
+                start(readers, () -> ChunkFormat.decode(readOrFetch(chunk.hash())), loaded, failed);
+            }
+
+            private <T> void start(Executor workers, Work<T> work, Consumer<T> succeeded, Runnable failed) {
+                workers.execute(() -> {
+                    try {
+                        T result = work.run();
+                        inputs.execute(() -> succeeded.accept(result));
+                    } catch (IOException | RuntimeException e) {
+                        LOG.warn("Cannot read or write a chunk of a backlog: {}", e.toString());
+                        AFTER_A_PAUSE.execute(() -> inputs.execute(failed));
+                    }
+                });
             }
         };
     }
 
-    private Chunk put(List<Value> items) throws IOException {
-        return Chunk.of(store.put(ChunkFormat.encode(items)), items);
-    }
-
-    /** Returns whether it was still unwritten. */
-    private boolean flush(Chunk chunk) throws IOException {
-        List<Value> items = unwritten.get(chunk);
-        if (items != null) {
-            checkState(put(items).equals(chunk), "this copy has other items for %s than its leader had", chunk);
-            unwritten.remove(chunk);
+    /** {@link ChunkRepair} replaces the file, so a disk that cannot be written delays no take. */
+    private byte[] readOrFetch(HashCode hash) {
+        try {
+            return files().read(hash);
+        } catch (IOException _) {
+            return remote.fetch(hash);
         }
-        return items != null;
-    }
-
-    private List<Value> load(Chunk chunk) throws IOException {
-        List<Value> items = unwritten.get(chunk);
-        return items == null ? ChunkFormat.decode(store.read(chunk.hash())) : items;
-    }
-
-    private <T> void start(Work<T> work, Executor answers, Consumer<T> succeeded, Runnable failed) {
-        workers.execute(() -> {
-            try {
-                T result = work.run();
-                answers.execute(() -> succeeded.accept(result));
-            } catch (IOException e) {
-                LOG.warn("Cannot read or write a part of a backlog: {}", e.getMessage());
-                answers.execute(failed);
-            }
-        });
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.engine.ChunkIo;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.PortName;
@@ -49,6 +50,11 @@ public final class EngineHost implements Leadership {
         /** See {@link Host#missesCopyOf}. */
         default boolean missesCopyOf(int shard) {
             return true;
+        }
+
+        /** See {@link Host#chunks}. {@code inputs} runs the answers on the engine's thread. */
+        default ChunkIo chunks(Executor inputs) {
+            return ChunkIo.NONE;
         }
 
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
@@ -336,7 +342,14 @@ public final class EngineHost implements Leadership {
     }
 
     private final class Services implements Host {
-        private final Jobs jobs = new Jobs(() -> ended, work -> accept(() -> inbox.addResult(_ -> work.run())));
+        private final Executor inputs = work -> accept(() -> inbox.addResult(_ -> work.run()));
+        private final Jobs jobs = new Jobs(() -> ended, inputs::execute);
+        private final ChunkIo chunks = surroundings.chunks(inputs);
+
+        @Override
+        public ChunkIo chunks() {
+            return chunks;
+        }
 
         @Override
         public long nanos() {

@@ -47,6 +47,11 @@ record HeapShare(int copies, long heapBytes) {
                 heapBytes / SHARES_PER_COPY / Math.max(1, copies));
     }
 
+    /** For the front of each long buffer. */
+    long headBytes() {
+        return Math.clamp(bytes() / 32, 1, 4 << 20);
+    }
+
     /** A copy that has been given more values than this keeps the rest on disk. */
     long mostInHeapBytes() {
         return 2 * bytes();

@@ -49,7 +49,7 @@ public final class Regrouping {
             if (force.shard() == Shard.CATALOG) {
                 view.doubt();
             }
-            Waiting.result(copy(force.shard()).group().forceMembers(force.survivors()));
+            Waiting.result(copies.require(force.shard()).group().forceMembers(force.survivors()));
             return true;
         });
     }
@@ -61,7 +61,7 @@ public final class Regrouping {
         if (shard == null || shards.stamp(move.shard()) != move.stamp()) {
             throw Waiting.unavailable("the move is not the one that server " + self + " knows of");
         }
-        Copy copy = copy(shard.id());
+        Copy copy = copies.require(shard.id());
         CopyReport report = copy.report();
         if (!report.leading()) {
             throw Waiting.unavailable("server " + self + " does not lead " + Shard.label(shard.id()));
@@ -79,13 +79,5 @@ public final class Regrouping {
             throw Waiting.unavailable("server " + self + " has yet to hand over");
         }
         return true;
-    }
-
-    private Copy copy(int shard) {
-        Copy copy = copies.get(shard);
-        if (copy == null) {
-            throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));
-        }
-        return copy;
     }
 }

@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.hash.HashCode;
+import java.util.Set;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.Expressions;
@@ -10,6 +13,8 @@ import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.replication.Chunks;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.replication.StateMachine;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -74,11 +79,17 @@ final class ShardMachine implements StateMachine {
             }
             state.writeTo(output);
         }
+
+        @Override
+        public Set<HashCode> chunks() {
+            return hashes(state.chunks());
+        }
     }
 
     private final Leading leading;
     private final Feeds feeds;
     private final Overflow overflow;
+    private final CopyChunks chunks;
     private final Map<String, Long> fences = new HashMap<>();
     private final Backlog backlog = new Backlog();
 
@@ -97,11 +108,12 @@ final class ShardMachine implements StateMachine {
     private volatile long installs;
     private volatile long appliedBytes;
 
-    ShardMachine(int shard, Leading leading, Feeds feeds, Overflow overflow) {
+    ShardMachine(int shard, Leading leading, Feeds feeds, Overflow overflow, CopyChunks chunks) {
+        this.chunks = chunks;
         this.overflow = overflow;
         this.leading = leading;
         this.feeds = feeds;
-        state = CommittedState.empty(shard, overflow);
+        state = CommittedState.empty(shard, overflow, chunks);
     }
 
     static byte[] engineRecord(Turn turn) {
@@ -152,6 +164,24 @@ final class ShardMachine implements StateMachine {
 
     synchronized long heapBytes() {
         return state.heapBytes();
+    }
+
+    @Override
+    public void attach(Chunks files) {
+        chunks.attach(files);
+    }
+
+    @Override
+    public Set<HashCode> chunks() {
+        Set<Chunk> listed;
+        synchronized (this) {
+            listed = current().chunks();
+        }
+        return hashes(listed);
+    }
+
+    private static Set<HashCode> hashes(Set<Chunk> chunks) {
+        return chunks.stream().map(Chunk::hash).collect(ImmutableSet.toImmutableSet());
     }
 
     @Override
@@ -212,7 +242,7 @@ final class ShardMachine implements StateMachine {
         used = !fences.isEmpty();
         backlog.clear();
         load = new Load();
-        state = CommittedState.restore(snapshot, overflow);
+        state = CommittedState.restore(snapshot, overflow, chunks);
         installs = state.installs();
     }
 

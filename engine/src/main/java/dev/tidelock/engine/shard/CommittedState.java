@@ -129,7 +129,6 @@ public final class CommittedState implements ShardState {
         return new Snapshot() {
             @Override
             public void writeTo(OutputStream out) throws IOException {
-                sink.sync(copy.chunks());
                 copy.writeTo(out);
             }
 

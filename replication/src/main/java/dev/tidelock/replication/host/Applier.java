@@ -90,7 +90,7 @@ final class Applier {
         if (servingTerm > 0) {
             deliverOwn();
         }
-        if (servingTerm == 0 && !busy) {
+        if (servingTerm == 0 && !busy && !run.chunks.isBehind()) {
             catchUp();
         }
         raft.delivered(deliveredIndex);

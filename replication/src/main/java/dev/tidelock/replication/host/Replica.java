@@ -109,6 +109,7 @@ public final class Replica implements Group {
         run = begun;
         idle = STARTING;
         begun.onMachineStrand(this::emptyMachine);
+        begun.onMachineStrand(() -> setting.machine.attach(begun.chunks));
         begun.checkClusterId();
         begun.tick();
     }

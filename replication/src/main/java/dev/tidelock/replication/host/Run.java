@@ -37,6 +37,7 @@ final class Run implements Host {
     final Setting setting;
     final Storage storage;
     final Raft raft;
+    final RunChunks chunks;
     private final LogIo log;
     private final Snapshots snapshots;
     private final Applier applier;
@@ -58,6 +59,7 @@ final class Run implements Host {
         storage = recovery.storage();
         raft = new Raft(setting.self, plan, recovery.stored(), this);
         log = new LogIo(this);
+        chunks = new RunChunks(this);
         snapshots = new Snapshots(this);
         applier = new Applier(this, snapshots);
         changes = new Changes(this, applier);

@@ -2,6 +2,7 @@ package dev.tidelock.replication.host;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.replication.StateMachine;
 import dev.tidelock.replication.raft.Checkpoint;
 import dev.tidelock.replication.raft.Message;
@@ -58,24 +59,28 @@ final class Snapshots {
         taking = true;
         bytesSinceLast = 0;
         Checkpoint checkpoint = run.raft.checkpointAt(index);
+        boolean sweeps = run.raft.hasCaughtUp() && index >= run.raft.commitIndex();
         run.onMachineStrand(() -> {
             if (!run.setting.machine.canSnapshot()) {
                 run.post(() -> taking = false);
                 return;
             }
+            long mark = run.storage.chunks().mark();
             StateMachine.Snapshot state = run.setting.machine.snapshot();
-            run.offLoop(writer, () -> save(checkpoint, state));
+            run.offLoop(writer, () -> save(checkpoint, state, sweeps ? mark : 0));
         });
     }
 
-    private void save(Checkpoint checkpoint, StateMachine.Snapshot state) {
+    private void save(Checkpoint checkpoint, StateMachine.Snapshot state, long mark) {
         try {
             if (checkpoint.index() > store.index()) {
+                run.chunks.sync();
                 long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
                 run.post(() -> {
                     lastBytes = bytes;
                     run.raft.snapshotSaved(checkpoint);
                 });
+                run.storage.chunks().sweep(Sets.union(state.chunks(), run.setting.machine.chunks()), mark);
             }
         } catch (IOException e) {
             // The log still holds everything.

@@ -1,5 +1,10 @@
 package dev.tidelock.replication.storage;
 
+import com.google.common.collect.Multiset;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.google.common.collect.HashMultiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -15,19 +20,29 @@ import java.util.regex.Pattern;
 
 /**
  * A copy's immutable files, each named by its SHA-256, which snapshots list in place of their content. A file gets its name
- * only when its content is saved, and {@link #sync} saves the names. Any thread may call, and may have to wait for the disk.
+ * only when its content is saved, and {@link #sync} saves the names. Any thread may call. Only the methods that can throw
+ * wait for the disk, and {@link #close}.
  */
 public final class ChunkStore implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkStore.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{64}");
     private static final String DRAFT = "draft-";
+
+    /** Shared, since a closed store may still be writing a draft beside its successor. */
+    private static final AtomicLong DRAFTS = new AtomicLong();
 
     private final Disk disk;
     private final Path directory;
 
-    // Guarded by this. For each file, the mark at which it was last put.
+    /** Held while a name comes or goes, so that {@link #stored} agrees with the folder. It is taken before this. */
+    private final Object naming = new Object();
+
+    private volatile boolean closed;
+
+    // Guarded by this, which is never held while the disk works. For each file, the mark at which it was last put or renewed.
     private final Map<HashCode, Long> stored = new HashMap<>();
+    private final Multiset<HashCode> pinned = HashMultiset.create();
     private long marks;
-    private boolean closed;
 
     /** Reads no file, so it is quick however much there is. */
     public ChunkStore(Disk disk, Path directory) throws IOException {
@@ -44,39 +59,67 @@ public final class ChunkStore implements Closeable {
         }
     }
 
+    public static HashCode nameOf(byte[] content) {
+        return Hashing.sha256().hashBytes(content);
+    }
+
     /** Returns the file's name. It replaces one of that name, and so mends it. */
     public HashCode put(byte[] content) throws IOException {
-        HashCode hash = Hashing.sha256().hashBytes(content);
+        HashCode hash = nameOf(content);
         requireOpen();
-        Path draft = directory.resolve(DRAFT + mark() + "-" + hash);
+        Path draft = directory.resolve(DRAFT + "%019d".formatted(DRAFTS.incrementAndGet()));
         try {
             try (Disk.File file = disk.openToWrite(draft)) {
                 file.write(0, ByteBuffer.wrap(content));
                 file.sync();
             }
-            publish(draft, hash);
+            synchronized (naming) {
+                requireOpen();
+                disk.rename(draft, path(hash));
+                add(hash);
+            }
         } finally {
             disk.delete(draft);
         }
         return hash;
     }
 
-    /** A file that turns out {@linkplain DamagedException damaged} counts as {@link #missing} from then on. */
+    /** A file that cannot be read, or is {@linkplain DamagedException damaged}, counts as absent until it is put or read. */
     public byte[] read(HashCode hash) throws IOException {
+        if (contains(hash)) {
+            try {
+                return readVerified(hash);
+            } catch (IOException _) {
+                // A put or a sweep may have come between, so the verdict is left to the second attempt.
+            }
+        }
+        synchronized (naming) {
+            requireOpen();
+            try {
+                byte[] content = readVerified(hash);
+                add(hash);
+                return content;
+            } catch (IOException e) {
+                if (remove(hash)) {
+                    LOG.error("Cannot read a chunk, which must come from another copy: {}", e.getMessage());
+                }
+                throw e;
+            }
+        }
+    }
+
+    private byte[] readVerified(HashCode hash) throws IOException {
         Path path = path(hash);
         if (disk.kind(path) == Disk.Kind.FILE) {
             try (Disk.File file = disk.openToRead(path)) {
                 byte[] content = new byte[Math.toIntExact(file.size())];
                 file.read(0, ByteBuffer.wrap(content));
-                if (Hashing.sha256().hashBytes(content).equals(hash)) {
+                if (nameOf(content).equals(hash)) {
                     return content;
                 }
             }
         }
-        synchronized (this) {
-            stored.remove(hash);
-        }
-        throw new DamagedException("the chunk " + path + " is missing or damaged");
+        throw new DamagedException(path + " is missing or damaged");
     }
 
     /** Returns whether the file is here. If so, it counts as put now. */
@@ -84,17 +127,27 @@ public final class ChunkStore implements Closeable {
         return stored.replace(hash, mark()) != null;
     }
 
-    public synchronized List<HashCode> missing(Collection<HashCode> wanted) {
-        return wanted.stream().filter(hash -> !stored.containsKey(hash)).toList();
+    /** No sweep deletes these until the result is run, once. */
+    public synchronized Runnable pin(Collection<HashCode> hashes) {
+        List<HashCode> held = List.copyOf(hashes);
+        pinned.addAll(held);
+        return () -> unpin(held);
     }
 
-    /** Returns only if all of these would survive a power cut. */
-    public void sync(Collection<HashCode> wanted) throws IOException {
-        List<HashCode> missing = missing(wanted);
-        if (!missing.isEmpty()) {
-            throw new IOException(directory + " lacks " + missing.size() + " chunks, such as " + missing.getFirst());
+    /** A sweep that is under way may have looked for their users before they had any. */
+    private synchronized void unpin(List<HashCode> hashes) {
+        for (HashCode hash : hashes) {
+            pinned.remove(hash);
+            var _ = renew(hash);
         }
-        disk.syncDirectory(directory);
+    }
+
+    /** Returns once every file that is here would survive a power cut. */
+    public void sync() throws IOException {
+        requireOpen();
+        if (count() > 0) {
+            disk.syncDirectory(directory);
+        }
     }
 
     /** To be taken before finding out which files are in use, for {@link #sweep}. */
@@ -102,37 +155,61 @@ public final class ChunkStore implements Closeable {
         return ++marks;
     }
 
-    /** Deletes the files that are not in use, unless they have been put since the mark. */
+    /** The files that are neither in use nor pinned. */
+    public synchronized List<HashCode> unused(Set<HashCode> inUse) {
+        return stored.keySet().stream()
+                .filter(hash -> !inUse.contains(hash) && !pinned.contains(hash))
+                .toList();
+    }
+
+    /** Deletes the files that are not in use, unless they are pinned or have been put since the mark. */
     public void sweep(Set<HashCode> inUse, long mark) throws IOException {
         for (Path path : disk.list(directory)) {
             String name = path.getFileName().toString();
             if (NAME.matcher(name).matches() && !inUse.contains(HashCode.fromString(name))) {
-                deleteIfOlder(HashCode.fromString(name), mark);
+                synchronized (naming) {
+                    requireOpen();
+                    if (release(HashCode.fromString(name), mark)) {
+                        disk.remove(path);
+                    }
+                }
             }
         }
     }
 
     /** A put or a sweep that is under way can no longer change which chunks there are. */
     @Override
-    public synchronized void close() {
-        closed = true;
-    }
-
-    private synchronized void publish(Path draft, HashCode hash) throws IOException {
-        requireOpen();
-        disk.rename(draft, path(hash));
-        stored.put(hash, mark());
-    }
-
-    private synchronized void deleteIfOlder(HashCode hash, long mark) throws IOException {
-        requireOpen();
-        if (stored.getOrDefault(hash, 0L) < mark) {
-            stored.remove(hash);
-            disk.remove(path(hash));
+    public void close() {
+        synchronized (naming) {
+            closed = true;
         }
     }
 
-    private synchronized void requireOpen() throws IOException {
+    private synchronized boolean release(HashCode hash, long mark) {
+        boolean free = !pinned.contains(hash) && stored.getOrDefault(hash, 0L) < mark;
+        if (free) {
+            stored.remove(hash);
+        }
+        return free;
+    }
+
+    private synchronized int count() {
+        return stored.size();
+    }
+
+    private synchronized boolean contains(HashCode hash) {
+        return stored.containsKey(hash);
+    }
+
+    private synchronized void add(HashCode hash) {
+        stored.put(hash, mark());
+    }
+
+    private synchronized boolean remove(HashCode hash) {
+        return stored.remove(hash) != null;
+    }
+
+    private void requireOpen() throws IOException {
         if (closed) {
             throw new IOException("the copy's files are closed");
         }

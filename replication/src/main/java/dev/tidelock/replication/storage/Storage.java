@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A copy's open files: {@code vote}, a {@link Seal}, {@code data/history}, {@code data/log}, {@code data/outline} and
+ * A copy's open files: {@code vote}, a {@link Seal}, {@code data/history}, {@code data/log}, {@code data/outline}, {@code data/chunks} and
  * {@code data/snapshots} in its folder. Names that it would not give are left alone. It has no thread or clock.
  *
  * <ul>
@@ -31,6 +31,7 @@ public final class Storage implements Closeable {
     private final Path aside;
     private final Options options;
     private final SnapshotStore snapshots;
+    private final ChunkStore chunks;
     private final Log log;
     private final VoteFile votes;
     private final HistoryFile history;
@@ -68,6 +69,7 @@ public final class Storage implements Closeable {
             votes = opened.register(new VoteFile(disk, folder.vote()));
             incomplete = disk.kind(directory.resolve(INCOMPLETE)) != Disk.Kind.NOTHING;
             snapshots = openSnapshots();
+            chunks = new ChunkStore(disk, data.resolve("chunks"));
             history = opened.register(new HistoryFile(disk, data));
             // This also saves the name of the history.
             log = openLog(reader);
@@ -166,6 +168,10 @@ public final class Storage implements Closeable {
         return snapshots;
     }
 
+    public ChunkStore chunks() {
+        return chunks;
+    }
+
     /** Whether damage has cost it records, at this start or an earlier one, and it has not caught up since. */
     public boolean isIncomplete() {
         return incomplete;
@@ -184,6 +190,7 @@ public final class Storage implements Closeable {
                 history;
                 log) {
             snapshots.close();
+            chunks.close();
         }
     }
 }

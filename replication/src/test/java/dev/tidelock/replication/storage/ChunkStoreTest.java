@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,27 +45,30 @@ class ChunkStoreTest {
         disk.flipBit(FOLDER.resolve(hash.toString()), 70);
 
         assertThatThrownBy(() -> store.read(hash)).isInstanceOf(DamagedException.class);
-        assertThatThrownBy(() -> store.sync(List.of(hash))).hasMessageContaining("lacks 1");
+        assertThat(store.renew(hash)).isFalse();
         assertThat(store.read(save(store))).isEqualTo(CONTENT);
     }
 
     @Test
-    void aSweepKeepsWhatIsInUseOrWasPutSinceItsMark() throws IOException {
+    void aSweepKeepsWhatIsInUseOrPinnedOrWasPutSinceItsMark() throws IOException {
         ChunkStore store = new ChunkStore(disk, FOLDER);
         HashCode used = store.put(new byte[] {1});
         HashCode unused = store.put(new byte[] {2});
+        HashCode pinned = store.put(new byte[] {3});
+        var _ = store.pin(List.of(pinned));
+        store.pin(List.of(unused, pinned)).run();
         var _ = store.put(CONTENT);
         long mark = store.mark();
         HashCode again = store.put(CONTENT);
         store.sweep(Set.of(used), mark);
 
-        assertThat(new ChunkStore(disk, FOLDER).missing(List.of(used, unused, again)))
-                .containsExactly(unused);
+        assertThat(Stream.of(used, unused, again, pinned).filter(new ChunkStore(disk, FOLDER)::renew))
+                .containsExactly(used, again, pinned);
     }
 
     private static HashCode save(ChunkStore store) throws IOException {
         HashCode hash = store.put(CONTENT);
-        store.sync(List.of(hash));
+        store.sync();
         return hash;
     }
 }

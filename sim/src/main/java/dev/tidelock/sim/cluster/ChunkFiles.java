@@ -48,8 +48,7 @@ final class ChunkFiles implements ChunkSink {
         checkState(read(chunk).equals(items), "a copy seals %s, and its leader other items", items);
     }
 
-    @Override
-    public void sync(Set<Chunk> chunks) {
+    void checkWritten(Set<Chunk> chunks) {
         checkState(files.keySet().containsAll(chunks), "a snapshot lists a chunk that was never written");
     }
 }

@@ -79,6 +79,7 @@ final class Shard {
     ByteString snapshot() {
         try {
             ByteString.Output snapshot = ByteString.newOutput();
+            world.chunks.checkWritten(committed.chunks());
             committed.snapshot().writeTo(snapshot);
             return snapshot.toByteString();
         } catch (IOException e) {

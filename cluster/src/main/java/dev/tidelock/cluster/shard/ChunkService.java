@@ -1,0 +1,99 @@
+package dev.tidelock.cluster.shard;
+
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.nio.ByteBuffer;
+import dev.tidelock.replication.Chunks;
+import dev.tidelock.cluster.rpc.Method;
+
+/** Answers other servers' {@link ChunkTransfers} from this server's copies. */
+final class ChunkService {
+    /** In place of a shard: whichever of the server's copies has the chunk. */
+    static final int ANY_SHARD = -1;
+
+    private static final int HASH_BYTES = 32;
+
+    /** Names of chunks, one after the other, and the shard whose copy is meant. */
+    record Listing(int shard, ByteString names) {
+        static Listing of(int shard, Collection<HashCode> hashes) {
+            ByteBuffer names = ByteBuffer.allocate(hashes.size() * HASH_BYTES);
+            hashes.forEach(hash -> names.put(hash.asBytes()));
+            return new Listing(shard, UnsafeByteOperations.unsafeWrap(names.array()));
+        }
+
+        List<HashCode> hashes() {
+            return IntStream.range(0, names.size() / HASH_BYTES)
+                    .mapToObj(i -> names.substring(i * HASH_BYTES, (i + 1) * HASH_BYTES))
+                    .map(name -> HashCode.fromBytes(name.toByteArray()))
+                    .toList();
+        }
+    }
+
+    private final Copies copies;
+    private final Executor workers = DiskThreads.named("chunk-serve");
+
+    ChunkService(Copies copies) {
+        this.copies = copies;
+    }
+
+    /** If a shard is named, the others would survive a power cut. */
+    Listing missing(Listing asked) {
+        List<HashCode> missing = asked.hashes();
+        if (asked.shard() == ANY_SHARD) {
+            for (Copy copy : copies.all()) {
+                missing = copy.chunks().missing(missing);
+            }
+            return Listing.of(ANY_SHARD, missing);
+        }
+        Chunks files = copies.require(asked.shard()).chunks().files();
+        Listing answer = Listing.of(asked.shard(), files.missing(missing));
+        return Waiting.result(onWorker(() -> {
+            files.sync();
+            return answer;
+        }));
+    }
+
+    /** The request is a chunk's name. */
+    CompletableFuture<ByteString> read(ByteString request) {
+        HashCode hash = HashCode.fromBytes(request.toByteArray());
+        return onWorker(() -> {
+            for (Copy copy : copies.all()) {
+                if (copy.chunks().has(hash)) {
+                    return UnsafeByteOperations.unsafeWrap(copy.chunks().files().read(hash));
+                }
+            }
+            throw Waiting.unavailable("it lacks the chunk " + hash);
+        });
+    }
+
+    /** The request is a shard's number, and then a chunk. */
+    CompletableFuture<ByteString> store(ByteString request) {
+        return onWorker(() -> {
+            Chunks files = copies.require(request.substring(0, Integer.BYTES).asReadOnlyByteBuffer().getInt()).chunks().files();
+            var _ = files.put(request.substring(Integer.BYTES).toByteArray());
+            files.sync();
+            return ByteString.EMPTY;
+        });
+    }
+
+    /** Work whose caller has given up is skipped. */
+    private <T> CompletableFuture<T> onWorker(Callable<T> work) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return work.call();
+                    } catch (Exception e) {
+                        throw Waiting.failure(e);
+                    }
+                },
+                workers);
+    }
+}

@@ -1,0 +1,201 @@
+package dev.tidelock.cluster.shard;
+
+import dev.tidelock.cluster.ClusterException;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tidelock.cluster.Service;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.net.Transport;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.util.concurrent.Semaphore;
+import java.util.ArrayList;
+import dev.tidelock.cluster.catalog.Shard;
+import com.google.common.collect.HashMultiset;
+import java.util.List;
+import com.google.common.collect.ArrayListMultimap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import dev.tidelock.replication.storage.ChunkStore;
+import dev.tidelock.cluster.rpc.Calls;
+import java.time.Duration;
+import dev.tidelock.cluster.rpc.Channels;
+import java.util.HashMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.shard.ChunkService.Listing;
+
+/**
+ * The one way in which chunks pass between servers, for catch-up, repair, moves and backups. A chunk is asked for by its hash,
+ * so any copy of any shard may supply it. The methods block, and fail with a {@link ClusterException}.
+ *
+ * <p>A copy {@linkplain ChunkRepair fetches} whatever its state lists, and deletes nothing that it lists. So to hand chunks to
+ * another shard, have that shard list them, and go on listing them until none is {@link #lacking}.
+ */
+public final class ChunkTransfers implements AutoCloseable {
+    /** What one server fetches at most, which leaves a disk and a fast network most of their time for clients. */
+    private static final int BYTES_PER_SECOND = 128 << 20;
+
+    /** On a slow link, whatever is in flight is ahead of the logs' records. */
+    private static final int IN_FLIGHT_PER_SOURCE = 2;
+
+    private static final int NAMES_PER_CALL = 16_384;
+    private static final Duration QUESTION_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static final Method<Listing, Listing> MISSING = new Method<>("missing", Listing.class, Listing.class);
+    private static final Method<Integer, Integer> LACKING = new Method<>("lacking", Integer.class, Integer.class);
+
+    /**
+     * Where some chunks are.
+     *
+     * @param allAnswered whether every server of the shard answered
+     */
+    record Sources(ListMultimap<HashCode, String> servers, boolean allAnswered) {}
+
+    private final Calls calls;
+    private final LeaderCalls leaderCalls;
+    private final CatalogView view;
+    private final Copies copies;
+    private final Service reads;
+    private final Service stores;
+    private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
+    private final Map<String, Semaphore> windows = new ConcurrentHashMap<>();
+
+    ChunkTransfers(Transport transport, CatalogView view, Leaders leaders, Copies copies) {
+        this.view = view;
+        this.copies = copies;
+        calls = new Calls(transport, Channels.CHUNKS);
+        leaderCalls = new LeaderCalls(calls, leaders);
+        var service = new ChunkService(copies);
+        reads = calls.serve("read", (_, request) -> service.read(request));
+        stores = calls.serve("store", (_, request) -> service.store(request));
+        calls.serve(MISSING, service::missing);
+        calls.serve(LACKING, this::countLacking);
+    }
+
+    /** A chunk's content, checked against its hash. The shard's own servers are asked first. */
+    public byte[] fetch(int shard, HashCode hash) {
+        try {
+            return fetchFrom(locate(shard, List.of(hash)).servers().get(hash), hash);
+        } catch (ClusterException _) {
+            // The first server to offer it may have found its own file damaged.
+            return fetchFrom(holders(shard), hash);
+        }
+    }
+
+    /** Returns once that server's copy of the shard has saved the chunk, which it keeps only while its state lists it. */
+    public void store(String server, int shard, byte[] content) {
+        ByteString request = ByteString.copyFrom(Ints.toByteArray(shard)).concat(UnsafeByteOperations.unsafeWrap(content));
+        var _ = Waiting.result(stores.call(server, request, PATIENCE));
+    }
+
+    /** Those of these that the server's copy of the shard has not saved. */
+    public List<HashCode> missing(String server, int shard, Collection<HashCode> hashes) {
+        List<HashCode> missing = new ArrayList<>();
+        for (List<HashCode> some : Iterables.partition(hashes, NAMES_PER_CALL)) {
+            missing.addAll(calls.call(server, MISSING, Listing.of(shard, some), QUESTION_PATIENCE).hashes());
+        }
+        return missing;
+    }
+
+    /** How many of the chunks in the leader's committed state a majority of the shard's copies has yet to save. */
+    public int lacking(int shard) {
+        return leaderCalls.call(shard, LACKING, shard, PATIENCE);
+    }
+
+    private int countLacking(int shard) {
+        var _ = copies.requireHost(shard);
+        Copy copy = copies.require(shard);
+        Set<HashCode> listed = copy.machine().chunks();
+        List<String> members = copy.group().status().members();
+        Map<String, List<HashCode>> answers = calls.answers(members, server -> missing(server, shard, listed));
+        Multiset<HashCode> missed = HashMultiset.create(Iterables.concat(answers.values()));
+        return (int) listed.stream()
+                .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
+                .count();
+    }
+
+    /** Asks the shard's servers, and then the others, until each chunk has a source. */
+    Sources locate(int shard, List<HashCode> hashes) {
+        ListMultimap<HashCode, String> found = ArrayListMultimap.create();
+        List<String> own = holders(shard);
+        boolean allAnswered = ask(own, hashes, found);
+        var _ = ask(
+                view.get().dataShards().stream()
+                        .flatMap(other -> other.holders().stream())
+                        .filter(server -> !own.contains(server))
+                        .distinct()
+                        .toList(),
+                hashes,
+                found);
+        return new Sources(found, allAnswered);
+    }
+
+    /** Takes answers as they come, so the nearest server is preferred and a silent one delays nothing that another has. */
+    private boolean ask(List<String> servers, List<HashCode> hashes, ListMultimap<HashCode, String> found) {
+        if (found.keySet().containsAll(hashes)) {
+            return false;
+        }
+        Listing question = Listing.of(ChunkService.ANY_SHARD, hashes);
+        Map<String, CompletableFuture<Listing>> open = new HashMap<>();
+        servers.forEach(server -> open.put(server, calls.start(server, MISSING, question, QUESTION_PATIENCE)));
+        int answers = 0;
+        while (!open.isEmpty() && !found.keySet().containsAll(hashes)) {
+            Waiting.done(CompletableFuture.anyOf(open.values().toArray(CompletableFuture<?>[]::new)), PATIENCE);
+            for (String server : servers) {
+                CompletableFuture<Listing> reply = open.get(server);
+                if (reply != null && reply.isDone() && open.remove(server, reply) && !reply.isCompletedExceptionally()) {
+                    answers++;
+                    Set<HashCode> missing = Set.copyOf(reply.resultNow().hashes());
+                    hashes.stream().filter(hash -> !missing.contains(hash)).forEach(hash -> found.put(hash, server));
+                }
+            }
+        }
+        return answers == servers.size();
+    }
+
+    /** Tries the servers in their order. */
+    byte[] fetchFrom(List<String> servers, HashCode hash) {
+        ClusterException failure = Waiting.unavailable("no server that answers has the chunk " + hash);
+        for (String server : servers) {
+            try {
+                byte[] content = read(server, hash);
+                pace.acquire(Math.max(1, content.length));
+                if (ChunkStore.nameOf(content).equals(hash)) {
+                    return content;
+                }
+            } catch (ClusterException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        throw failure;
+    }
+
+    private byte[] read(String server, HashCode hash) {
+        Semaphore window = windows.computeIfAbsent(server, _ -> new Semaphore(IN_FLIGHT_PER_SOURCE, true));
+        window.acquireUninterruptibly();
+        try {
+            return Waiting.result(reads.call(server, ByteString.copyFrom(hash.asBytes()), PATIENCE)).toByteArray();
+        } finally {
+            window.release();
+        }
+    }
+
+    private List<String> holders(int shard) {
+        Shard row = view.get().shards().get(shard);
+        return row == null ? List.of() : row.holders();
+    }
+
+    @Override
+    public void close() {
+        calls.close();
+    }
+}

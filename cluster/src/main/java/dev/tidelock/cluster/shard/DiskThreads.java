@@ -1,0 +1,27 @@
+package dev.tidelock.cluster.shard;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** Small pools for work on chunk files. A virtual thread would hold its carrier for as long as a disk hangs. */
+final class DiskThreads {
+    /** Each holds a chunk in the heap. */
+    private static final int THREADS = 4;
+
+    private DiskThreads() {}
+
+    /** It has no threads while it is idle, so it need not be closed. */
+    static Executor named(String name) {
+        var pool = new ThreadPoolExecutor(
+                THREADS,
+                THREADS,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tidelock.replication;
+
+import java.util.Collection;
+import java.util.function.Supplier;
+import java.util.List;
+import java.io.IOException;
+import com.google.common.hash.HashCode;
+
+/**
+ * Immutable files, each named by its SHA-256, which a {@link StateMachine} lists in place of their content. The copy saves them
+ * before each snapshot, and afterwards deletes those that nothing lists or pins. It does not fetch them: the machine's owner
+ * {@linkplain #put puts} what is {@linkplain #missing missing}. Any thread may call.
+ */
+public interface Chunks {
+    /**
+     * Writes a file in the background, for the record being applied. While too many wait, no more records are delivered. If the
+     * write fails the copy restarts, and applies the record again.
+     */
+    void save(HashCode hash, Supplier<byte[]> content);
+
+    /** Writes or replaces a file, and returns its name. It waits for the disk. */
+    HashCode put(byte[] content) throws IOException;
+
+    /** Waits until all that was saved or put before would survive a power cut. */
+    void sync() throws IOException;
+
+    /** Waits for the disk. A file that cannot be read, or does not match its name, is missing from then on. */
+    byte[] read(HashCode hash) throws IOException;
+
+    /** Those of these that are not here, in their order. The others stay at least until the next snapshot is taken. */
+    List<HashCode> missing(Collection<HashCode> wanted);
+
+    /** Keeps these files, present or future, until the result is run, once. */
+    Runnable pin(Collection<HashCode> hashes);
+}
