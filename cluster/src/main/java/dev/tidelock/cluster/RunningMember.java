@@ -1,6 +1,5 @@
 package dev.tidelock.cluster;
 
-import dev.tidelock.cluster.shard.ChunkRepair;
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDesk;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -18,6 +17,7 @@ import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.Captures;
+import dev.tidelock.cluster.shard.ChunkRepair;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Gauges;
 import dev.tidelock.cluster.shard.LeaderCalls;

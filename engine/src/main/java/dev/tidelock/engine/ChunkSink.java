@@ -1,9 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.model.Value;
-import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 
 /** Where a copy's {@link ShardState} puts the items that a committed record seals. */
 public interface ChunkSink {

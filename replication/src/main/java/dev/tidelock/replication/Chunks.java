@@ -1,10 +1,10 @@
 package dev.tidelock.replication;
 
-import java.util.Collection;
-import java.util.function.Supplier;
-import java.util.List;
-import java.io.IOException;
 import com.google.common.hash.HashCode;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Immutable files, each named by its SHA-256, which a {@link StateMachine} lists in place of their content. The copy saves them

@@ -1,13 +1,13 @@
 package dev.tidelock.replication;
 
 import com.google.common.hash.HashCode;
-import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * What a group replicates. Calls come one at a time, in order with the group's {@link Group.Completion}s, on the

@@ -1,15 +1,15 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.cluster.ClusterException;
-import java.util.concurrent.Executor;
 import com.google.common.hash.HashCode;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidelock.cluster.ClusterException;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The thread that fetches the chunks which this server's copies list and lack: after a snapshot, a move or damage. */
 public final class ChunkRepair implements AutoCloseable {
@@ -46,13 +46,16 @@ public final class ChunkRepair implements AutoCloseable {
     }
 
     private boolean fetchBatch(Copy copy) {
-        List<HashCode> batch = copy.chunks().missing(copy.machine().chunks()).stream().limit(BATCH).toList();
+        List<HashCode> batch = copy.chunks().missing(copy.machine().chunks()).stream()
+                .limit(BATCH)
+                .toList();
         if (batch.isEmpty()) {
             return false;
         }
         ChunkTransfers.Sources sources = copies.transfers().locate(copy.shard(), batch);
         List<CompletableFuture<Boolean>> fetches = batch.stream()
-                .map(hash -> CompletableFuture.supplyAsync(() -> fetch(copy, hash, sources.servers().get(hash)), fetchers))
+                .map(hash -> CompletableFuture.supplyAsync(
+                        () -> fetch(copy, hash, sources.servers().get(hash)), fetchers))
                 .toList();
         return fetches.stream().map(CompletableFuture::join).toList().contains(true);
     }

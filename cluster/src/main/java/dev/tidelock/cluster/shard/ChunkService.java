@@ -1,18 +1,17 @@
 package dev.tidelock.cluster.shard;
 
-import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
-import java.util.Collection;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.Chunks;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import dev.tidelock.cluster.rpc.Waiting;
-import java.nio.ByteBuffer;
-import dev.tidelock.replication.Chunks;
-import dev.tidelock.cluster.rpc.Method;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Answers other servers' {@link ChunkTransfers} from this server's copies. */
 final class ChunkService {
@@ -77,7 +76,11 @@ final class ChunkService {
     /** The request is a shard's number, and then a chunk. */
     CompletableFuture<ByteString> store(ByteString request) {
         return onWorker(() -> {
-            Chunks files = copies.require(request.substring(0, Integer.BYTES).asReadOnlyByteBuffer().getInt()).chunks().files();
+            Chunks files = copies.require(request.substring(0, Integer.BYTES)
+                            .asReadOnlyByteBuffer()
+                            .getInt())
+                    .chunks()
+                    .files();
             var _ = files.put(request.substring(Integer.BYTES).toByteArray());
             files.sync();
             return ByteString.EMPTY;

@@ -1,36 +1,36 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.cluster.ClusterException;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.tidelock.cluster.Service;
-import com.google.protobuf.ByteString;
-import java.util.Collection;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.cluster.catalog.CatalogView;
-import dev.tidelock.net.Transport;
-import dev.tidelock.cluster.rpc.Waiting;
-import java.util.concurrent.Semaphore;
-import java.util.ArrayList;
-import dev.tidelock.cluster.catalog.Shard;
-import com.google.common.collect.HashMultiset;
-import java.util.List;
-import com.google.common.collect.ArrayListMultimap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import dev.tidelock.replication.storage.ChunkStore;
-import dev.tidelock.cluster.rpc.Calls;
-import java.time.Duration;
-import dev.tidelock.cluster.rpc.Channels;
-import java.util.HashMap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Service;
+import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.ChunkService.Listing;
+import dev.tidelock.net.Transport;
+import dev.tidelock.replication.storage.ChunkStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /**
  * The one way in which chunks pass between servers, for catch-up, repair, moves and backups. A chunk is asked for by its hash,
@@ -93,7 +93,8 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** Returns once that server's copy of the shard has saved the chunk, which it keeps only while its state lists it. */
     public void store(String server, int shard, byte[] content) {
-        ByteString request = ByteString.copyFrom(Ints.toByteArray(shard)).concat(UnsafeByteOperations.unsafeWrap(content));
+        ByteString request =
+                ByteString.copyFrom(Ints.toByteArray(shard)).concat(UnsafeByteOperations.unsafeWrap(content));
         var _ = Waiting.result(stores.call(server, request, PATIENCE));
     }
 
@@ -101,7 +102,8 @@ public final class ChunkTransfers implements AutoCloseable {
     public List<HashCode> missing(String server, int shard, Collection<HashCode> hashes) {
         List<HashCode> missing = new ArrayList<>();
         for (List<HashCode> some : Iterables.partition(hashes, NAMES_PER_CALL)) {
-            missing.addAll(calls.call(server, MISSING, Listing.of(shard, some), QUESTION_PATIENCE).hashes());
+            missing.addAll(calls.call(server, MISSING, Listing.of(shard, some), QUESTION_PATIENCE)
+                    .hashes());
         }
         return missing;
     }
@@ -152,7 +154,10 @@ public final class ChunkTransfers implements AutoCloseable {
             Waiting.done(CompletableFuture.anyOf(open.values().toArray(CompletableFuture<?>[]::new)), PATIENCE);
             for (String server : servers) {
                 CompletableFuture<Listing> reply = open.get(server);
-                if (reply != null && reply.isDone() && open.remove(server, reply) && !reply.isCompletedExceptionally()) {
+                if (reply != null
+                        && reply.isDone()
+                        && open.remove(server, reply)
+                        && !reply.isCompletedExceptionally()) {
                     answers++;
                     Set<HashCode> missing = Set.copyOf(reply.resultNow().hashes());
                     hashes.stream().filter(hash -> !missing.contains(hash)).forEach(hash -> found.put(hash, server));
@@ -183,7 +188,8 @@ public final class ChunkTransfers implements AutoCloseable {
         Semaphore window = windows.computeIfAbsent(server, _ -> new Semaphore(IN_FLIGHT_PER_SOURCE, true));
         window.acquireUninterruptibly();
         try {
-            return Waiting.result(reads.call(server, ByteString.copyFrom(hash.asBytes()), PATIENCE)).toByteArray();
+            return Waiting.result(reads.call(server, ByteString.copyFrom(hash.asBytes()), PATIENCE))
+                    .toByteArray();
         } finally {
             window.release();
         }

@@ -1,7 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.engine.ChunkIo;
-import java.util.concurrent.Executor;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -9,6 +7,7 @@ import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -90,7 +90,8 @@ public final class Copy implements LocalCopy {
                         terms,
                         feeds,
                         new OverflowFiles(
-                                shard, context.folder(), () -> heapShare().mostInHeapBytes()), chunks);
+                                shard, context.folder(), () -> heapShare().mostInHeapBytes()),
+                        chunks);
     }
 
     static String groupId(int shard) {

@@ -1,11 +1,7 @@
 package dev.tidelock.cluster.shard;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.ChunkSink;
@@ -13,12 +9,14 @@ import dev.tidelock.engine.store.ChunkFormat;
 import dev.tidelock.model.Value;
 import dev.tidelock.replication.Chunks;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.shard;
 
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Small pools for work on chunk files. A virtual thread would hold its carrier for as long as a disk hangs. */
 final class DiskThreads {

@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.engine.ChunkIo;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Turn;

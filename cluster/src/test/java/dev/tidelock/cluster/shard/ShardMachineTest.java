@@ -191,7 +191,8 @@ class ShardMachineTest {
         Function<Turn, byte[]> records;
 
         Server(Overflow overflow) {
-            machine = new ShardMachine(part.shard(), this, new Feeds(() -> 0), overflow, new CopyChunks(_ -> new byte[0]));
+            machine = new ShardMachine(
+                    part.shard(), this, new Feeds(() -> 0), overflow, new CopyChunks(_ -> new byte[0]));
         }
 
         byte[] turn() {

@@ -2,19 +2,19 @@ package dev.tidelock.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.concurrent.Executor;
-import java.util.Iterator;
+import com.google.common.collect.Iterators;
 import com.google.common.hash.HashCode;
 import dev.tidelock.replication.Chunks;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collection;
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.Map;
 import dev.tidelock.replication.storage.ChunkStore;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import com.google.common.collect.Iterators;
 
 /** A run's {@link Chunks}: its {@link ChunkStore}, and the writes that applied records have left to the background. */
 final class RunChunks implements Chunks {
@@ -35,8 +35,9 @@ final class RunChunks implements Chunks {
     RunChunks(Run run) {
         this.run = run;
         store = run.storage.chunks();
-        writers = Iterators.cycle(
-                Stream.generate(run.setting.surroundings.workers()).limit(WRITERS).toList());
+        writers = Iterators.cycle(Stream.generate(run.setting.surroundings.workers())
+                .limit(WRITERS)
+                .toList());
     }
 
     /** Whether records should wait in the log, until the disk has caught up. */

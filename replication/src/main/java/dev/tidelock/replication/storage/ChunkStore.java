@@ -1,10 +1,7 @@
 package dev.tidelock.replication.storage;
 
-import com.google.common.collect.Multiset;
-import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -16,7 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A copy's immutable files, each named by its SHA-256, which snapshots list in place of their content. A file gets its name
@@ -39,7 +39,8 @@ public final class ChunkStore implements Closeable {
 
     private volatile boolean closed;
 
-    // Guarded by this, which is never held while the disk works. For each file, the mark at which it was last put or renewed.
+    // Guarded by this, which is never held while the disk works. For each file, the mark at which it was last put or
+    // renewed.
     private final Map<HashCode, Long> stored = new HashMap<>();
     private final Multiset<HashCode> pinned = HashMultiset.create();
     private long marks;

@@ -172,6 +172,9 @@ final class Segment implements Closeable {
      * failed, which leaves them readable from the page cache. All before them was saved, or they would not be there.
      */
     void rewriteLastBatch() throws IOException {
+        // A cut may be unsaved too. If its page were saved without it, the entries beyond would look like proof of
+        // damage.
+        file.sync();
         writeHead();
         for (long index = lastBatchIndex; index < nextIndex(); index++) {
             Found found = readAt(startOf(index), startOf(index + 1));
