@@ -12,6 +12,7 @@ import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,19 @@ class DeployTest {
         assertThat(reply.applied()).isFalse();
         assertThat(reply.difference()).containsExactly("- fifo<8>(in, out)", "+ fifo<4>(in, out)");
         assertThat(connector("asks").buffers().getFirst().capacity()).isEqualTo(8);
+    }
+
+    @Test
+    void anotherSettingIsAChange() {
+        cluster.deploy("patient", QUEUE);
+        Describe describe = new Describe("patient");
+        Settings settings = Settings.DEFAULT.withPatienceMs(5000);
+        var request =
+                new Deploy("patient", cluster.admin().describe(describe).connector(), List.of(), settings, false, true);
+
+        assertThat(cluster.admin().deploy(request).difference()).containsExactly("+ patience 5000ms");
+        assertThat(cluster.admin().describe(describe).settings()).isEqualTo(settings);
+        assertThat(cluster.admin().deploy(request).changed()).isFalse();
     }
 
     @Test

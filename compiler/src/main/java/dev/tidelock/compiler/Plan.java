@@ -2,6 +2,7 @@ package dev.tidelock.compiler;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Settings;
 import java.util.List;
 import java.util.Map;
 
@@ -18,6 +19,15 @@ import java.util.Map;
 public record Plan(List<Part> parts, Map<String, Integer> portShards, int regions, int fragments, List<Place> nodes) {
     /** The region is numbered as in {@link dev.tidelock.model.Fragment#region}. */
     public record Place(int region, int shard) {}
+
+    public Plan with(Settings settings) {
+        return new Plan(
+                parts.stream().map(part -> part.with(settings)).toList(), portShards, regions, fragments, nodes);
+    }
+
+    public Settings settings() {
+        return parts.isEmpty() ? Settings.DEFAULT : parts.getFirst().settings();
+    }
 
     /** A guess at how busy the part will keep its shard, in the unit of {@link ShardSlot#load}. */
     public static long load(Part part) {

@@ -46,11 +46,6 @@ public interface Host {
         return 2_000_000;
     }
 
-    /** The longest that ends are kept from younger steps, for a request whose partners never wait together. 0 turns that off. */
-    default long patienceNanos() {
-        return 1_000_000_000;
-    }
-
     /** Runs a job while turns go on. Deployments get equal shares, however many jobs they have. */
     void runAside(long deployment, Job job);
 

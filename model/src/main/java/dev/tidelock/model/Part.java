@@ -1,6 +1,8 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param buffers those with at least one end in {@code fragments}
  * @param savingPorts those at which the absence of a request may be a reason, so that requests are saved. Null if
  *     they are not known, so that all ports save.
+ * @param chosenSettings null if all are the defaults
  */
 public record Part(
         String connector,
@@ -17,8 +20,34 @@ public record Part(
         int shard,
         List<Fragment> fragments,
         List<Buffer> buffers,
-        @Nullable List<String> savingPorts) {
+        @Nullable List<String> savingPorts,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Settings chosenSettings) {
+    public Part(
+            String connector,
+            long deployment,
+            int shard,
+            List<Fragment> fragments,
+            List<Buffer> buffers,
+            @Nullable List<String> savingPorts) {
+        this(connector, deployment, shard, fragments, buffers, savingPorts, null);
+    }
+
+    public Settings settings() {
+        return Objects.requireNonNullElse(chosenSettings, Settings.DEFAULT);
+    }
+
+    public Part with(Settings settings) {
+        return new Part(
+                connector,
+                deployment,
+                shard,
+                fragments,
+                buffers,
+                savingPorts,
+                settings.equals(Settings.DEFAULT) ? null : settings);
+    }
+
     public Part savingAt(List<String> ports) {
-        return new Part(connector, deployment, shard, fragments, buffers, ports);
+        return new Part(connector, deployment, shard, fragments, buffers, ports, chosenSettings);
     }
 }

@@ -5,7 +5,9 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +39,14 @@ final class DeployCommand implements Callable<Integer> {
     @Option(names = "--force", description = "Deploy even with a proven deadlock.")
     boolean force;
 
+    @Option(
+            names = "--patience",
+            paramLabel = "TIME",
+            description = "How long younger steps may be held back for a request whose partners never wait together."
+                    + " 0 turns that off. Default: 1s.")
+    @Nullable
+    Duration patience;
+
     @Mixin
     Consent consent;
 
@@ -49,9 +59,10 @@ final class DeployCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String name = Objects.requireNonNullElse(givenName, source.name());
+        Settings settings = settings();
         Connector connector = source.compile();
         List<PlacementRule> rules = source.rules(connector, this::sites);
-        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, force, false), "");
+        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, settings, force, false), "");
         if (preview.applied()) {
             return report(preview, preview.changed() ? "Deployed " + name : name + " is unchanged");
         }
@@ -64,7 +75,15 @@ final class DeployCommand implements Callable<Integer> {
         }
         // An answer to the question holds only for the difference that was shown.
         String ifVersion = consent.given ? "" : preview.ifVersion();
-        return report(deploy(new Deploy(name, connector, rules, force, true), ifVersion), "Changed " + name);
+        return report(deploy(new Deploy(name, connector, rules, settings, force, true), ifVersion), "Changed " + name);
+    }
+
+    private Settings settings() {
+        try {
+            return Settings.orDefaults(patience == null ? null : patience.toMillis());
+        } catch (IllegalArgumentException e) {
+            throw Failure.badInput(String.valueOf(e.getMessage()));
+        }
     }
 
     private Set<String> sites() {

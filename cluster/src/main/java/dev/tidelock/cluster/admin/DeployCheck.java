@@ -44,7 +44,7 @@ final class DeployCheck {
         if (!request.force()) {
             deadlocks.require(request.name(), request.connector(), meaning);
         }
-        return new Controller.Checked(request, Digests.ofDeploy(meaning, request.placement()));
+        return new Controller.Checked(request, Digests.ofDeploy(meaning, request.placement(), request.settings()));
     }
 
     static void requireName(@Nullable String name) {

@@ -155,6 +155,7 @@ final class Inspector {
         return new Describe.Reply(
                 deployment.name(),
                 connector,
+                definition.plan().settings(),
                 nodes,
                 flows,
                 inWords(ends.silent().stream()),

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.api;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import java.util.List;
 import java.util.Objects;
 
@@ -11,9 +12,20 @@ import java.util.Objects;
  * @param force deploy even with a proven deadlock
  * @param confirm apply a change to a deployed connector; without it, the reply only shows the difference
  */
-public record Deploy(String name, Connector connector, List<PlacementRule> placement, boolean force, boolean confirm) {
+public record Deploy(
+        String name,
+        Connector connector,
+        List<PlacementRule> placement,
+        Settings settings,
+        boolean force,
+        boolean confirm) {
     public Deploy {
         placement = Objects.requireNonNullElse(placement, List.of());
+        settings = Objects.requireNonNullElse(settings, Settings.DEFAULT);
+    }
+
+    public Deploy(String name, Connector connector, List<PlacementRule> placement, boolean force, boolean confirm) {
+        this(name, connector, placement, Settings.DEFAULT, force, confirm);
     }
 
     /**

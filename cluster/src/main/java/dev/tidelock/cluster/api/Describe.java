@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.api;
 
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Settings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public record Describe(String connector) {
     public record Reply(
             String name,
             Connector connector,
+            Settings settings,
             List<Node> nodes,
             List<Flow> ends,
             List<String> unreachable,

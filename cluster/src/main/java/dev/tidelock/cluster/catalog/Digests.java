@@ -4,7 +4,9 @@ import com.google.common.hash.Hashing;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells whether two deploys are the same. Layouts store the result, so it must not change between releases. */
 public final class Digests {
@@ -15,8 +17,9 @@ public final class Digests {
     }
 
     /** See {@link Layout#digest}. */
-    public static String ofDeploy(String meaning, List<PlacementRule> placement) {
-        return digest(List.of(meaning, placement));
+    public static String ofDeploy(String meaning, List<PlacementRule> placement, Settings settings) {
+        return digest(Stream.concat(Stream.of(meaning, placement), settings.chosen().stream())
+                .toList());
     }
 
     /** The same text in another folder, or with a comment added, is the same connector. */

@@ -100,7 +100,10 @@ final class BackupCatalog {
             return released;
         }
         Definition definition = definition(layout.id());
-        return released.withDigest(Digests.ofDeploy(Digests.ofMeaning(definition.connector()), definition.placement()));
+        return released.withDigest(Digests.ofDeploy(
+                Digests.ofMeaning(definition.connector()),
+                definition.placement(),
+                definition.plan().settings()));
     }
 
     private static Stream<Layout> layoutsOf(Deployment row) {

@@ -18,6 +18,7 @@ import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,7 +35,12 @@ final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
     private record Recipe(
-            String name, Connector connector, List<PlacementRule> rules, String digest, Set<String> remoteSites) {}
+            String name,
+            Connector connector,
+            List<PlacementRule> rules,
+            Settings settings,
+            String digest,
+            Set<String> remoteSites) {}
 
     private record Placed(Definition definition, Layout layout) {}
 
@@ -92,7 +98,8 @@ final class Deployer {
         }
         // Only rules can cut a region, and so give its other nodes a choice of sites.
         Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
-        var recipe = new Recipe(name, request.connector(), request.placement(), digest, remoteSites);
+        var recipe =
+                new Recipe(name, request.connector(), request.placement(), request.settings(), digest, remoteSites);
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
@@ -182,7 +189,12 @@ final class Deployer {
                     name, Waiting.unavailable("its definition was lost when the catalog was recovered"));
         }
         var recipe = new Recipe(
-                name, definition.connector(), definition.placement(), running.digest(), geography.remoteSites());
+                name,
+                definition.connector(),
+                definition.placement(),
+                definition.plan().settings(),
+                running.digest(),
+                geography.remoteSites());
         writer.update(edit -> edit.put(new Deployment(
                 name,
                 Stage.FREEZING,
@@ -225,7 +237,7 @@ final class Deployer {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
         slots.makeUsed(plan, edit);
-        Definition definition = new Definition(recipe.connector(), recipe.rules(), plan);
+        Definition definition = new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()));
         edit.put(edit.version(), definition);
         String keptAt = running == null || home == null ? null : running.keptAt();
         return new Placed(
@@ -240,7 +252,7 @@ final class Deployer {
         List<String> lines = new ArrayList<>(
                 before == null
                         ? List.of("the running connector's definition was lost when the catalog was recovered")
-                        : Difference.between(before, request.connector(), request.placement()));
+                        : Difference.between(before, after));
         try {
             lines.addAll(Difference.ofItems(
                     new Inheritance(rollouts.glance(request.name(), running), running, before, after)));

@@ -26,11 +26,16 @@ final class Difference {
 
     private Difference() {}
 
-    static List<String> between(Definition before, Connector after, List<PlacementRule> placement) {
+    static List<String> between(Definition before, Definition after) {
         List<String> lines = new ArrayList<>();
-        compare(lines, before.connector(), after, Difference::ports);
-        compare(lines, before.connector(), after, Difference::channels);
-        compare(lines, before.placement(), placement, rules -> rules.stream().map(Difference::rule));
+        compare(lines, before.connector(), after.connector(), Difference::ports);
+        compare(lines, before.connector(), after.connector(), Difference::channels);
+        compare(
+                lines,
+                before.placement(),
+                after.placement(),
+                rules -> rules.stream().map(Difference::rule));
+        compare(lines, before.plan(), after.plan(), plan -> plan.settings().chosen().stream());
         return lines.isEmpty() ? List.of("the order of its ports, channels or placement rules differs") : lines;
     }
 

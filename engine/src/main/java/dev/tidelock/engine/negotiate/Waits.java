@@ -23,12 +23,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * Helps a request whose partners never wait together, because younger steps use each as it comes. Once it has been passed at every
  * end that it lacks, it waits for the rarest of them. When that is back, all are kept from younger steps: for as long as the others
- * should take, and at most for the request's age or the host's patience, besides the round trips. After a wait in vain, the next
+ * should take, and at most for the request's age or the connector's patience, besides the round trips. After a wait in vain, the next
  * comes when its age has doubled. This is best effort, and lies outside the bound on progress.
  */
 final class Waits {
@@ -63,7 +64,7 @@ final class Waits {
             this.ends = ends;
             this.passedSince = passedSince(lane);
             this.rarest = findRarest();
-            this.timer = context.timers.after(2 * Math.max(age(lane), context.host.patienceNanos()), this::giveUp);
+            this.timer = context.timers.after(2 * Math.max(age(lane), patienceNanos), this::giveUp);
         }
 
         private int findRarest() {
@@ -100,7 +101,7 @@ final class Waits {
                     .mapToLong(end -> view.end(end).usage.pauseNanos(context.ticket()))
                     .max()
                     .orElse(0);
-            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), context.host.patienceNanos()) + roundTripsNanos();
+            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), patienceNanos) + roundTripsNanos();
         }
 
         private long roundTripsNanos() {
@@ -136,6 +137,7 @@ final class Waits {
     private final View view;
     private final Chore review;
     private final boolean applies;
+    private final long patienceNanos;
 
     /** By each of their ends. */
     private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
@@ -154,8 +156,9 @@ final class Waits {
         this.region = region;
         this.context = region.context;
         this.view = view;
-        this.review = new Chore(
-                work -> context.timers.after(context.host.patienceNanos() / REVIEWS_IN_PATIENCE, work), this::review);
+        this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
+                region.part.store.part().settings().patienceMs());
+        this.review = new Chore(work -> context.timers.after(patienceNanos / REVIEWS_IN_PATIENCE, work), this::review);
         // Within one shard, a partner comes back with no delay that would keep it out of step with another.
         boolean hasFarBuffers = region.part.isSpread
                 && view.ends()
@@ -204,9 +207,9 @@ final class Waits {
      */
     void expectBack(LiveEnd port) {
         int end = port.viewIndex;
-        if (context.host.patienceNanos() > 0 && !expected.containsKey(end)) {
+        if (patienceNanos > 0 && !expected.containsKey(end)) {
             expected.put(end, context.ticket());
-            context.timers.after(Math.min(port.piece.votes.lateNanos(), context.host.patienceNanos()), () -> {
+            context.timers.after(Math.min(port.piece.votes.lateNanos(), patienceNanos), () -> {
                 expected.remove(end);
                 region.schedule();
             });
@@ -220,7 +223,7 @@ final class Waits {
 
     /** To be called before steps are planned. */
     void beginPass() {
-        if (!helped.isEmpty() && context.host.patienceNanos() > 0) {
+        if (!helped.isEmpty() && patienceNanos > 0) {
             examine(helped.stream()
                     .map(LiveEnd::first)
                     .filter(Objects::nonNull)
@@ -230,7 +233,7 @@ final class Waits {
         if (!waits.isEmpty()) {
             waits.values().stream().distinct().toList().forEach(Wait::proceed);
         }
-        if (applies && context.host.patienceNanos() > 0) {
+        if (applies && patienceNanos > 0) {
             review.schedule();
         }
     }

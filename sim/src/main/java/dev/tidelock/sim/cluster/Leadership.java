@@ -55,9 +55,6 @@ final class Leadership {
         long slowestNanos = !world.pace.steady() && random.nextInt(4) == 0 ? 3 * Clock.MILLISECOND : 1000;
         this.machine = new Machine(clock::nanos, () -> random.nextLong(slowestNanos), turnNanos, this::runAside);
         machine.chunks = world.disk.connect(answer -> input(_ -> answer.run()));
-        if (world.pace.steady()) {
-            machine.patienceNanos = 0;
-        }
         engine.attach(machine);
         wakeAt(clock.nanos());
     }

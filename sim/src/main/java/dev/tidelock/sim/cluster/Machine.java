@@ -18,7 +18,6 @@ final class Machine implements Host {
     private final Consumer<Job> jobs;
     private final Map<Integer, Long> heardNanos = new HashMap<>();
     private long processorNanos;
-    long patienceNanos = NONE.patienceNanos();
 
     /** No fault of the simulator's rolls a shard back. A test that does plays the operator. */
     Predicate<String> operator = connector -> {
@@ -57,11 +56,6 @@ final class Machine implements Host {
     @Override
     public long turnNanos() {
         return turnNanos;
-    }
-
-    @Override
-    public long patienceNanos() {
-        return patienceNanos;
     }
 
     @Override

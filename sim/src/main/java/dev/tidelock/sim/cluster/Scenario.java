@@ -7,6 +7,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
 import dev.tidelock.verify.reference.ConnectorBuilder;
@@ -153,7 +154,11 @@ record Scenario(Connector connector, Plan plan) {
     }
 
     Plan placeAgain(long deployment, SplittableRandom random) {
-        return placeAtRandom(connector, deployment, random);
+        return placeAtRandom(connector, deployment, random).with(plan.settings());
+    }
+
+    Scenario withPatience(long millis) {
+        return new Scenario(connector, plan.with(Settings.DEFAULT.withPatienceMs(millis)));
     }
 
     /** The connector's own ports, and the one for dead letters if it has that. */

@@ -73,7 +73,8 @@ public final class Simulation {
 
     private static Summary run(long seed, Pace pace, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
-        Scenario scenario = pace.steady() ? Scenario.drawContested(random.split()) : Scenario.draw(random.split());
+        Scenario scenario =
+                pace.steady() ? Scenario.drawContested(random.split()).withPatience(0) : Scenario.draw(random.split());
         try {
             return course.apply(new Simulation(scenario, pace, random));
         } catch (RuntimeException e) {

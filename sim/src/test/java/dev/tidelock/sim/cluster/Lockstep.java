@@ -177,6 +177,14 @@ final class Lockstep {
         this(Scenario.placed(connector, shards).plan(), UnaryOperator.identity());
     }
 
+    static Lockstep withPatience(long millis, String definition, String placement) {
+        return new Lockstep(
+                Scenario.placed(Scenario.compile(definition), parse(placement))
+                        .withPatience(millis)
+                        .plan(),
+                UnaryOperator.identity());
+    }
+
     /** As release 0.1 stored it. */
     static Lockstep withoutSavingPorts(String definition, String placement) {
         return new Lockstep(
@@ -265,10 +273,6 @@ final class Lockstep {
     void spread(int one, int other, int roundTripMillis) {
         host(one).detours.put(other, roundTripMillis / 2);
         host(other).detours.put(one, roundTripMillis / 2);
-    }
-
-    void setPatience(long patienceMillis) {
-        hosts.values().forEach(host -> host.machine.patienceNanos = patienceMillis * Clock.MILLISECOND);
     }
 
     Host hostOf(String port) {
