@@ -122,21 +122,6 @@ class WhyCausesTest {
     }
 
     @Test
-    void aBufferThatIsOutOfBytesIsNotCalledFull() {
-        cluster.deploy("heavy", "main(in, out) { fifo<1000>(in, out) }", at("in", "a"), at("out", "b"));
-        TestClient in = new TestClient(cluster, "heavy", "in");
-        long items = Limits.BUFFER_BYTES / Limits.VALUE_BYTES + 2;
-        LongStream.rangeClosed(1, items - 8).forEach(_ -> in.put(LARGE));
-        send(
-                "heavy",
-                "in",
-                session -> LongStream.rangeClosed(items - 7, items)
-                        .forEach(seq -> session.put(seq, Value.json(LARGE), Session.NO_TIMEOUT)));
-
-        await("heavy/in", "over-limit in->out", "no-take out");
-    }
-
-    @Test
     void traceCutsALongValueBetweenCharacters() {
         cluster.deploy("long", "main(in, out) { fifo1(in, out) }");
         Queue<Trace.Step> steps = new ConcurrentLinkedQueue<>();

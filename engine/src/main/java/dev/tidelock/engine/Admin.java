@@ -119,16 +119,11 @@ public interface Admin {
     Tracers tracers(long deployment);
 
     /**
-     * Bounds the heap that the items, clients and kept outcomes of all parts take, for this term. Beyond it, every buffer
-     * and client that holds over {@link Limits#MODEST_BYTES} waits, and if there are very many, so do smaller ones.
+     * Bounds the heap that all parts' items, clients, kept outcomes and requests take, for this term.
+     *
+     * @param stepBytes what one step's expressions may add, if that is more than three tenths of the rest
      */
-    void limitStoredBytes(long bytes);
-
-    /** Lets one step's expressions add so much, if that is more than half of what may be stored. */
-    void allowStepBytes(long bytes);
-
-    /** Sets how much of the heap the requests that wait may take. Past that, more are rejected. */
-    void limitWaitingBytes(long bytes);
+    void limitMemory(long bytes, long stepBytes);
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();

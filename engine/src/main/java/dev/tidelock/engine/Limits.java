@@ -21,7 +21,7 @@ public final class Limits {
     /** Bytes in one buffer that are in no chunk. Beyond it, writers wait even if places are free. */
     public static final long BUFFER_BYTES = 128L << 20;
 
-    /** A buffer or client that holds less than this is held back only if very many others are full too. */
+    /** What each client may keep once its connector keeps {@link #CONNECTOR_KEPT_BYTES}. */
     public static final long MODEST_BYTES = 1 << 20;
 
     private Limits() {}

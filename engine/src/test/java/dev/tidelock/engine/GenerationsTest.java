@@ -275,7 +275,7 @@ class GenerationsTest {
 
     @Test
     void aShardThatIsShortOfMemoryKeepsFewerTombstonesAndStillKeepsEndedGenerationsOut() throws IOException {
-        engine.admin().limitStoredBytes(8 * 48 * 20);
+        engine.admin().limitMemory(8 * 48 * 20, 0);
         open(new Opening(true, OLD)).session.forget();
         eraseOthers(1000);
         var snapshot = new ByteArrayOutputStream();

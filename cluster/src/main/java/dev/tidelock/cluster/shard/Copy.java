@@ -185,9 +185,7 @@ public final class Copy implements LocalCopy {
 
     private void limit(Engine engine, HeapShare share) {
         headBytes = share.headBytes();
-        engine.admin().limitStoredBytes(share.bytes());
-        engine.admin().limitWaitingBytes(share.bytes());
-        engine.admin().allowStepBytes(share.stepBytes());
+        engine.admin().limitMemory(share.bytes() * 7 / 4, share.stepBytes());
     }
 
     private HeapShare heapShare() {

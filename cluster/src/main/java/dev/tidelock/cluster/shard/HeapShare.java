@@ -49,7 +49,7 @@ record HeapShare(int copies, long heapBytes) {
 
     /** For the front of each long buffer. */
     long headBytes() {
-        return Math.clamp(bytes() / 32, 1, 4 << 20);
+        return Math.clamp(bytes() / 6, 1, 4 << 20);
     }
 
     /** A copy that has been given more values than this keeps the rest on disk. */

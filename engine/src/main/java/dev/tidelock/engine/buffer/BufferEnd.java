@@ -1,14 +1,19 @@
 package dev.tidelock.engine.buffer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.store.Segment;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Buffer;
@@ -52,9 +57,6 @@ public final class BufferEnd extends OwnEnd {
 
     /** Null at the reading end of a whole buffer. */
     private final @Nullable Weight weight;
-
-    /** Only at the end by which items leave this shard, and null until the buffer has been long. */
-    private @Nullable Pager pager;
 
     /** Only at the end that is weighed, while some items have no date. */
     @Nullable
@@ -177,7 +179,7 @@ public final class BufferEnd extends OwnEnd {
             return twin == null ? 0 : twin.fullness();
         }
         double places = (double) store.items().size() / buffer.capacity();
-        double bytes = Math.max(weight.fullness(), (double) store.items().looseBytes() / Limits.BUFFER_BYTES);
+        double bytes = isOverLimit() ? 1 : (double) store.items().looseBytes() / Limits.BUFFER_BYTES;
         return Math.min(1, Math.max(places, bytes));
     }
 
@@ -195,43 +197,56 @@ public final class BufferEnd extends OwnEnd {
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */
     void weigh() {
         if (weight != null) {
-            var items = store.items();
-            if (ageWatch == null && AgeWatch.isNeeded(items)) {
+            if (ageWatch == null && AgeWatch.isNeeded(store.items())) {
                 ageWatch = new AgeWatch(this);
             }
-            var _ = weight.weigh(items.heapBytes());
-            if (items.hasChunks()
-                    || items.heapBytes() > region.context.host.chunks().headBytes()) {
-                BufferEnd exit = isSplit() ? this : twin;
-                if (exit != null) {
-                    exit.pager().schedule();
-                }
-            }
+            var _ = weight.weigh();
         } else if (twin != null) {
             twin.weigh();
         }
     }
 
-    private Pager pager() {
-        if (pager == null) {
-            pager = new Pager(this);
-            region.pagedEnds.add(this);
-        }
-        return pager;
+    private Pager newPager() {
+        region.pagedEnds.add(this);
+        return new Pager(this);
     }
 
-    /** Rounds, offers or the other half have been given the items below this index. */
+    /** Rounds or the other half have been given the items below this index. An offer can be taken back. */
     long handedOut() {
-        return half instanceof BufferHalf.Writing writing ? writing.sent() : Math.max(lane.cursor, lane.offered);
+        if (half instanceof BufferHalf.Writing writing) {
+            return isCutOff() ? store.items().start() : writing.sent();
+        }
+        return lane.cursor;
+    }
+
+    /** Whether it is a writing half whose items would leave if they were loaded. */
+    boolean maySend() {
+        return half instanceof BufferHalf.Writing writing && writing.isAwaited() && !isCutOff();
+    }
+
+    /** Whether the first item is known to stay until an end of the region changes, or until this {@link #maySend}. */
+    boolean cannotLeave() {
+        return kind() == End.Kind.PUSH ? !maySend() : region.hasNoStep();
     }
 
     /** Items have gone to the disk or come from it. */
     void paged() {
-        weigh();
-        review();
-        if (twin != null) {
-            twin.review();
+        BufferEnd weighed = weight == null ? requireNonNull(twin) : this;
+        if (requireNonNull(weighed.weight).weigh()) {
+            weighed.review();
         }
+    }
+
+    void loaded() {
+        paged();
+        review();
+    }
+
+    void unloaded() {
+        region.withdraw(() -> {
+            lane.refresh();
+            changed();
+        });
     }
 
     private void review() {
@@ -300,25 +315,57 @@ public final class BufferEnd extends OwnEnd {
         }
     }
 
-    private final class Weight extends Budget.Occupant {
+    /** The loose items, and beside them the list of chunks. */
+    private final class Weight extends Occupant.Paged {
+        /** Of the end by which items leave this shard. Null until the buffer has been long, or evicted. */
+        private @Nullable Pager pager;
+
+        private long listBytes;
+
         Weight() {
-            super(region.part, Budget.Kind.ITEMS);
+            super(region.part, Budget.Kind.LOOSE_ITEMS);
+        }
+
+        /** Returns whether {@link #isOverLimit} has changed. */
+        boolean weigh() {
+            var items = store.items();
+            boolean isLong = items.hasChunks()
+                    || items.heapBytes() > region.context.host.chunks().headBytes();
+            if (pager != null || (isLong && (isSplit() || twin != null))) {
+                long newListBytes = (long) Segment.HEAP_BYTES * items.segmentCount();
+                lists().add(newListBytes - listBytes);
+                listBytes = newListBytes;
+                pager().schedule();
+            }
+            return weigh(Math.max(0, items.looseHeapBytes() - Pager.FREE_BYTES));
         }
 
         @Override
-        protected boolean isOverOwnLimit() {
-            return store.items().looseBytes() > Limits.BUFFER_BYTES;
+        public long evict() {
+            return Math.min(heapBytes(), pager().evict());
         }
 
-        /** It may be where the items of another buffer go next. */
         @Override
-        protected boolean makesRoom() {
-            return kind() == End.Kind.PUSH ? region.makesRoom() : region.mayUsePass();
+        protected boolean hasRoom() {
+            return super.hasRoom()
+                    && store.items().looseBytes() <= Limits.BUFFER_BYTES
+                    && (listBytes == 0 || lists().allows(listBytes));
         }
 
         @Override
         protected void reviewed() {
             BufferEnd.this.review();
+        }
+
+        private Account.Use lists() {
+            return region.part.account.of(Budget.Kind.CHUNK_LISTS);
+        }
+
+        private Pager pager() {
+            if (pager == null) {
+                pager = (isSplit() ? BufferEnd.this : requireNonNull(twin)).newPager();
+            }
+            return pager;
         }
     }
 

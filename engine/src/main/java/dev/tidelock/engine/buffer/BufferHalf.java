@@ -40,11 +40,6 @@ abstract sealed class BufferHalf {
     /** Arranges to tell the other half the state of this turn, once that is saved. */
     abstract void report();
 
-    /** Whether an item that is written now would leave the shard. */
-    boolean hasWayOut() {
-        return false;
-    }
-
     /** Whether the other half last spoke of items that this one never wrote, or lacked some that it had confirmed. */
     boolean isOutOfStep() {
         return false;
@@ -121,11 +116,9 @@ abstract sealed class BufferHalf {
             return outOfStep;
         }
 
-        @Override
-        boolean hasWayOut() {
-            return heard
-                    && !paused
-                    && end.store.credit().limit() > end.store.items().end();
+        /** Whether the reading half takes items now. */
+        boolean isAwaited() {
+            return heard && !paused;
         }
 
         /** It has places for the items below this index. */
@@ -251,7 +244,7 @@ abstract sealed class BufferHalf {
 
     /** Has the buffer's items, and grants its free places as credit. */
     static final class Reading extends BufferHalf {
-        private final Chore endPause = new Chore(context.timers.afterMillis(100), this::endPause);
+
         private final Runnable rewind = this::rewind;
         private boolean rewinds;
 
@@ -270,12 +263,10 @@ abstract sealed class BufferHalf {
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
                     .setLimit(end.placesLimit())
-                    .setPaused(isSwamped())
+                    .setPaused(end.isOverLimit())
                     .setRewinds(rewinds);
             rewinds = false;
-            if (credit.getPaused()) {
-                endPause.schedule();
-            }
+
             context.afterCommit(() ->
                     context.closing.add(() -> send(Messages.Message.newBuilder().setCredit(credit))));
         }
@@ -300,16 +291,6 @@ abstract sealed class BufferHalf {
         private void rewind() {
             rewinds = true;
             changed();
-        }
-
-        private boolean isSwamped() {
-            return end.isOverLimit() && end.region.part.budget.isSwamped();
-        }
-
-        private void endPause() {
-            if (end.region.part.isAlive()) {
-                (isSwamped() ? endPause : report).schedule();
-            }
         }
     }
 }

@@ -29,7 +29,6 @@ public final class Buffers {
             }
         }
         Rings.mark(ends);
-        part.account.onRationing(new Passes(part, ends).chore);
         long dueNanos = part.context.nowNanos + WORD_DUE_NANOS;
         if (!withUnusedCredit().isEmpty()) {
             part.context.timers.after(0, () -> reviewSavedCredit(part, dueNanos));

@@ -5,28 +5,30 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
-import dev.tidelock.engine.store.Segment;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the middle of one long buffer on disk, for its {@link BufferEnd}: it seals the tail, and reads ahead at the front.
+ * Writes one buffer's loose items to the disk, for its {@link BufferEnd}: whole chunks of the tail once the buffer is long, and
+ * all but the first few when it is evicted. Its {@link ReadAhead} brings them back.
  *
  * <p>A chunk is written before its {@link Effect.Seal} is logged, so the leader can read whatever it lists. While the disk fails
- * or lags, the tail grows until its writers are held back. An item that has been handed out stays loaded until it leaves.
+ * or lags, the tail grows until its writers are held back.
  */
 final class Pager {
-    private static final int MOST_WRITES = 4;
-    private static final long RETRY_MILLIS = 100;
+    /** A buffer may keep so much loose, and so much loaded, outside any pool. A smaller chunk would free nothing. */
+    static final long FREE_BYTES = 2 << 10;
 
-    /** Items of the tail that the host is writing. */
+    static final long RETRY_MILLIS = 100;
+
+    private static final int MOST_WRITES = 4;
+
+    /** Loose items that the host is writing. */
     private static final class Write {
         final long first;
         final List<Value> values;
@@ -40,36 +42,61 @@ final class Pager {
             this.values = values;
             this.heapBytes = heapBytes;
         }
+
+        long end() {
+            return first + values.size();
+        }
     }
+
+    final ReadAhead readAhead;
 
     private final BufferEnd end;
     private final LivePart part;
     private final Items items;
     private final Chore review;
-    private final Chore retryWrites;
-    private final Chore retryReads;
+    private final Chore retry;
 
-    /** Consecutive ranges. */
+    /** In the order of their items. */
     private final Deque<Write> writes = new ArrayDeque<>();
 
-    private final Set<Segment> reads = new HashSet<>();
+    // The loose items in this range are to be sealed, however small that makes their chunks.
+    private long evictedFrom;
+    private long evictedTo;
 
-    /** When the end was last seen not to wait for the disk. An item that it has waited for since was there by then. */
-    private long readyTicket;
+    /** An eviction leaves so many items to the reader, which would otherwise reach each range while it is written. */
+    private long leadItems;
+
+    private long startAtEviction;
 
     Pager(BufferEnd end) {
         this.end = end;
         this.part = end.region.part;
         this.items = end.store.items();
-        this.readyTicket = part.context.ticket();
         this.review = new Chore(part.context.sweeping::add, this::review);
-        this.retryWrites = new Chore(part.context.timers.afterMillis(RETRY_MILLIS), review::schedule);
-        this.retryReads = new Chore(part.context.timers.afterMillis(RETRY_MILLIS), review::schedule);
+        this.retry = new Chore(part.context.timers.afterMillis(RETRY_MILLIS), review::schedule);
+        this.readAhead = new ReadAhead(end, review);
     }
 
     /** Items have come or gone. */
     void schedule() {
-        review.schedule();
+        readAhead.weigh();
+        if (items.hasChunks() || items.heapBytes() > part.context.host.chunks().headBytes()) {
+            review.schedule();
+        }
+    }
+
+    /** Has the loose head sealed, or else the tail. Returns about how many bytes are on their way to the disk. */
+    long evict() {
+        if (!writes.isEmpty() || retry.isQueued() || !part.isRunning()) {
+            return writingBytes();
+        }
+        long headBytes = items.looseHeapBytes() - items.tailHeapBytes();
+        startAtEviction = items.start();
+        evictedFrom = Math.max(items.endWithin(FREE_BYTES / 2), items.start() + leadItems);
+        evictedTo = headBytes > items.tailHeapBytes() ? items.tailStart() : items.end();
+        leadItems /= 2;
+        startWrites(part.context.host.chunks());
+        return writingBytes();
     }
 
     private void review() {
@@ -77,37 +104,27 @@ final class Pager {
             writes.clear();
             return;
         }
-        if (!writes.isEmpty() && writes.element().first < items.tailStart()) {
+        while (!writes.isEmpty() && writes.element().first < items.start()) {
             // The reader got there first, so other copies no longer have the items to write.
-            writes.clear();
+            if (writes.remove().first < evictedTo) {
+                leadItems = Math.min(4 * (items.start() - startAtEviction), items.size());
+            }
         }
         if (!part.isRunning()) {
             // Its last state may be on its way to a successor.
-            retryWrites.schedule();
-        } else if (!retryWrites.isQueued()) {
+            retry.schedule();
+        } else if (!retry.isQueued()) {
             sealWritten();
             startWrites(part.context.host.chunks());
         }
-        if (!retryReads.isQueued()) {
-            readAhead(part.context.host.chunks());
-        }
-        if (!end.awaitsDisk()) {
-            readyTicket = part.context.ticket();
-        }
+        readAhead.review();
     }
 
     private void startWrites(ChunkIo io) {
         while (writes.size() < MOST_WRITES) {
-            Write last = writes.peekLast();
-            long headBytes = items.hasChunks() ? 0 : io.headBytes();
-            long writingBytes =
-                    writes.stream().mapToLong(write -> write.heapBytes).sum();
-            if (items.tailHeapBytes() - writingBytes - io.chunkBytes() < headBytes) {
-                return;
-            }
-            Write before = last == null ? range(items.tailStart(), headBytes) : last;
-            Write write = range(before.first + before.values.size(), io.chunkBytes());
-            if (write.heapBytes < io.chunkBytes()) {
+            Write evicted = nextEvicted(io);
+            Write write = evicted == null ? nextOfTail(io) : evicted;
+            if (write == null) {
                 return;
             }
             writes.add(write);
@@ -115,14 +132,41 @@ final class Pager {
         }
     }
 
-    /** The fewest items from there on that take so much of the heap, or else all. */
+    private @Nullable Write nextEvicted(ChunkIo io) {
+        if (evictedFrom < evictedTo) {
+            evictedFrom = items.firstLooseFrom(evictedFrom);
+        }
+        if (evictedFrom >= Math.min(evictedTo, items.end())) {
+            return null;
+        }
+        Write write = range(evictedFrom, io.chunkBytes());
+        evictedFrom = write.end();
+        return write;
+    }
+
+    private @Nullable Write nextOfTail(ChunkIo io) {
+        long headBytes = items.hasChunks() ? 0 : io.headBytes();
+        if (items.tailHeapBytes() - writingBytes() - io.chunkBytes() < headBytes) {
+            return null;
+        }
+        Write before = writes.isEmpty() ? range(items.tailStart(), headBytes) : writes.getLast();
+        Write write = range(Math.max(before.end(), items.tailStart()), io.chunkBytes());
+        return write.heapBytes < io.chunkBytes() ? null : write;
+    }
+
+    /** The fewest loose items in a row from there on that take so much of the heap, or else all. */
     private Write range(long first, long leastBytes) {
+        long looseEnd = items.looseEnd(first);
         long stop = first;
         long bytes = 0;
-        while (stop < items.end() && bytes < leastBytes) {
+        while (stop < looseEnd && bytes < leastBytes) {
             bytes += items.heapBytesAt(stop++);
         }
-        return new Write(first, items.copyOfTail(first, stop), bytes);
+        return new Write(first, items.copyOfLoose(first, stop), bytes);
+    }
+
+    private long writingBytes() {
+        return writes.stream().mapToLong(write -> write.heapBytes).sum();
     }
 
     private void written(Write write, Chunk chunk) {
@@ -132,49 +176,20 @@ final class Pager {
 
     private void writeFailed() {
         writes.clear();
-        retryWrites.schedule();
+        evictedFrom = evictedTo;
+        retry.schedule();
     }
 
     private void sealWritten() {
         for (Write write = writes.peek(); write != null && write.written != null; write = writes.peek()) {
+            long loadedEnd = items.loadedEnd();
             part.write(new Effect.Seal(end.store.index(), write.first, write.written));
             part.context.count(Counter.CHUNKS_SEALED);
             writes.remove();
-            if (write.first == items.loadedEnd() && write.first <= Math.max(items.start(), end.handedOut())) {
-                items.load(items.lastSegment(), write.values);
+            if (write.first < loadedEnd) {
+                readAhead.keep(write.first, write.values);
             }
             end.paged();
         }
-    }
-
-    private void readAhead(ChunkIo io) {
-        long aheadBytes = 0;
-        for (Segment segment : items.segments()) {
-            if (aheadBytes >= io.headBytes() && segment.start() > end.handedOut()) {
-                return;
-            }
-            if (!segment.isLoaded() && reads.add(segment)) {
-                io.read(segment.chunk(), values -> loaded(segment, values), () -> readFailed(segment));
-            }
-            aheadBytes += segment.heapBytes();
-        }
-    }
-
-    private void loaded(Segment segment, List<Value> values) {
-        reads.remove(segment);
-        if (part.isAlive()) {
-            part.context.count(Counter.CHUNKS_LOADED);
-            boolean awaited = end.awaitsDisk();
-            items.load(segment, values);
-            end.paged();
-            if (awaited) {
-                end.lane.backdateTo(readyTicket);
-            }
-        }
-    }
-
-    private void readFailed(Segment segment) {
-        reads.remove(segment);
-        retryReads.schedule();
     }
 }

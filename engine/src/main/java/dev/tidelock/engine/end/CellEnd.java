@@ -1,11 +1,12 @@
 package dev.tidelock.engine.end;
 
 import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.model.Value;
 
-/** A memory cell. If its shard has no room at all, an empty one takes part in no step, and any other in none that makes it larger. */
+/** A memory cell. If its pool has no room for its connector, an empty one takes part in no step, and any other in none that makes it larger. */
 public final class CellEnd extends OwnEnd {
     /** Any cell may have so much, so that counters and the like go on. */
     private static final int SMALL_BYTES = 256;
@@ -56,25 +57,15 @@ public final class CellEnd extends OwnEnd {
         return weight.weigh(content == null ? 0 : content.heapBytes());
     }
 
-    private final class Weight extends Budget.Occupant {
+    private final class Weight extends Occupant {
         Weight() {
-            super(region.part, Budget.Kind.ITEMS);
-        }
-
-        @Override
-        protected boolean isOverOwnLimit() {
-            return false;
+            super(region.part, Budget.Kind.STATE);
         }
 
         /** It holds one value, so it is no hoarder. */
         @Override
-        protected boolean hasAllowance() {
-            return false;
-        }
-
-        @Override
-        protected boolean makesRoom() {
-            return region.makesRoom();
+        protected boolean hasRoom() {
+            return use.allows(0);
         }
 
         @Override

@@ -300,6 +300,7 @@ public abstract class LiveEnd {
 
     /** Tells the automaton and the parent that the end may be able to do something new. */
     public void changed() {
+        region.noteChange();
         region.wake(this);
         region.report(this);
     }

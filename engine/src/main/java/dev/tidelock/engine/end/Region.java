@@ -24,17 +24,12 @@ public abstract class Region {
     public final boolean emptiesBuffers;
     public final Piece own;
 
-    /** Its next step may fill empty buffers and cells although its shard is full. */
-    public boolean hasPass;
-
-    /** A take has timed out here, and its reader is expected back until this time. */
-    public long polledUntilNanos = Long.MIN_VALUE;
-
     /** Its ends of buffers that have been long enough to use the disk. */
     public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
     private final int firstEnd;
     private final Chore run;
+    private List<Runnable> awaitingChange = List.of();
 
     /** @param firstEnd the number of the fragment's first end within its part */
     protected Region(LivePart part, Fragment fragment, int firstEnd) {
@@ -98,13 +93,37 @@ public abstract class Region {
         return (OwnEnd) own.ends.get(number - firstEnd);
     }
 
-    /** Whether its empty buffers and cells take an item on a full shard, so that the buffers before them can be emptied. */
-    public boolean makesRoom() {
-        return (emptiesBuffers && !part.account.isRationed()) || mayUsePass();
+    /** Whether it has looked for steps since its ends last changed, and saw all that they hold. */
+    public boolean hasNoStep() {
+        return own.fragment.cuts().isEmpty()
+                && part.isRunning()
+                && !run.isQueued()
+                && !isSearching()
+                && !isResting()
+                && !awaitsDisk();
     }
 
-    public boolean mayUsePass() {
-        return hasPass && part.account.mayBorrow();
+    /** Runs the work once, when an end may be able to take part in a step that it could not before. */
+    public void onNextChange(Runnable work) {
+        if (awaitingChange.isEmpty()) {
+            awaitingChange = new ArrayList<>();
+        }
+        awaitingChange.add(work);
+    }
+
+    /** Makes a change that can enable no step, and so does not count for {@link #onNextChange}. */
+    public void withdraw(Runnable change) {
+        List<Runnable> kept = awaitingChange;
+        awaitingChange = List.of();
+        change.run();
+        awaitingChange = kept;
+    }
+
+    void noteChange() {
+        if (!awaitingChange.isEmpty()) {
+            awaitingChange.forEach(Runnable::run);
+            awaitingChange = List.of();
+        }
     }
 
     public boolean isResting() {
@@ -128,8 +147,6 @@ public abstract class Region {
 
     /** The refusal of a put is agreed on like a step, but is none. */
     public void stepHappened(List<Hold> holds) {
-        hasPass = false;
-        part.account.reconsiderPasses();
         for (Hold hold : holds) {
             if (hold.refusal() != null) {
                 return;

@@ -78,7 +78,7 @@ final class Arrival {
             erase();
             part = install(context, part.part(), part.location());
             whereabouts = new Whereabouts(part);
-            part.sharing().count(part.ends());
+            part.countSharing();
             heapBytes = 0;
         } else if (transfer.getAttempt() != attempt) {
             return;
@@ -96,8 +96,7 @@ final class Arrival {
         unweighedBytes += transfer.getRecord().size();
         if (unweighedBytes >= STRIDE_BYTES) {
             unweighedBytes = 0;
-            heapBytes = Stocks.count(part).stream().mapToLong(Stock::bytes).sum()
-                    - part.sharing().savedBytes();
+            heapBytes = Stocks.count(part).stream().mapToLong(Stock::bytes).sum() - part.sharedBytes();
         }
         Messages.Receipt.Builder receipt = Messages.Receipt.newBuilder()
                 .setAttempt(attempt)

@@ -41,9 +41,9 @@ public final class LivePart {
 
     public final Firing.Queue firing;
     public final Turnstile searchesAside;
-    public final RoundLoad.Share rounds;
+    public final RoundLoad rounds;
     public final Budget budget;
-    public final Budget.Account account;
+    public final Account account;
     public final Tracers tracers;
     public final Revisions revisions;
     public long waitingBytes;
@@ -64,7 +64,6 @@ public final class LivePart {
         this.firing = context.firing.new Queue();
         this.budget = budget;
         this.searchesAside = new Turnstile(SEARCHES_ASIDE, context.searchesAside);
-        this.rounds = budget.rounds.new Share();
         this.store = store;
         this.isSpread = store.part().buffers().stream().anyMatch(buffer -> buffer.writerShard() != buffer.readerShard())
                 || store.part().fragments().stream()
@@ -75,8 +74,9 @@ public final class LivePart {
         this.revisions = new Revisions(this);
         Effect.Locate own = store.location();
         this.self = new Chain(own.origin(), ((long) own.moves() << Integer.SIZE) + context.term());
-        store.sharing().count(store.ends());
-        this.account = budget.new Account(store.sharing());
+        store.countSharing();
+        this.account = new Account(budget, store);
+        this.rounds = new RoundLoad(this);
         this.changedInRecord = new long[store.ends().size()];
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
@@ -152,7 +152,7 @@ public final class LivePart {
     /** This leader has let go of the part, which must not change any more. */
     public void close() {
         removed = true;
-        rounds.close();
+        account.close();
         searchesAside.close();
     }
 
@@ -164,7 +164,6 @@ public final class LivePart {
     /** Something has come from outside, which may set items moving through all the buffers. */
     public void noteActivity() {
         allowIdleSteps(IDLE_STEPS + 2L * changedInRecord.length);
-        account.reconsiderPasses();
     }
 
     public boolean isResting(Chore region) {

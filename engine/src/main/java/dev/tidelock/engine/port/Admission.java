@@ -38,11 +38,6 @@ final class Admission {
             session.answer(seq, ledger.outcome(seq), false);
         } else if (known == null && value != null && !lane.part.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
-        } else if (known == null
-                && value != null
-                && lane.port.savesRequests()
-                && !lane.part.budget.hasRoomToSave(lane.part.waitingBytes, seq == ledger.nextSeq())) {
-            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for saved puts");
         } else if (!hasRoom(lane, seq, value, timeoutNanos)) {
             session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for waiting requests");
         } else {

@@ -8,6 +8,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -79,9 +80,10 @@ public final class PortEnd extends OwnEnd {
         if (clients.size() >= Limits.CLIENTS_PER_PORT) {
             return "the port has " + Limits.CLIENTS_PER_PORT + " clients already; collect those that are gone";
         }
-        return region.part.account.isClosed(Budget.Kind.CLIENTS)
-                ? "the shard has no memory for another client; collect those that are gone"
-                : null;
+        Account.Use lanes = region.part.account.of(Budget.Kind.CLIENTS);
+        return lanes.allows(lanes.bytes())
+                ? null
+                : "the shard has no memory for another client; collect those that are gone";
     }
 
     /** The client's lane, which is made if need be; null if the port or its shard has all the clients it may. */

@@ -10,7 +10,6 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
-import dev.tidelock.model.End;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,9 +27,6 @@ final class Timeouts {
 
     /** How much of it a request may wait for a buffer on whose other end rounds rely. */
     private static final long BUFFER_NANOS = 2 * LOOK_NANOS;
-
-    /** How long a reader whose take has timed out is expected to ask again. */
-    private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Restored takes that share their request and their timer. */
     private record Run(long timeoutNanos, Timers.Timer timer) {}
@@ -244,9 +240,6 @@ final class Timeouts {
         lane.settled(seq, refusal, false);
         lane.refresh();
         lane.port.changed();
-        if (lane.port.kind() == End.Kind.TAKE) {
-            lane.port.region.polledUntilNanos = context.nowNanos + POLL_NANOS;
-        }
     }
 
     /** A take that expires needs a request of its own, so those of a long run expire only as fast as there is room. */

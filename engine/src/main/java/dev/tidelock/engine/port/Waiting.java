@@ -212,7 +212,7 @@ public final class Waiting {
         part.waitingBytes += (long) sign * value.size();
         part.account.countRequests((long) sign * value.size());
         if (saved) {
-            part.account.countSavedPuts(sign * ((long) value.size() + SAVED_PUT_BYTES));
+            part.account.countRequests((long) sign * SAVED_PUT_BYTES);
         }
     }
 

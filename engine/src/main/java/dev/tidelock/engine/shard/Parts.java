@@ -197,7 +197,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public long roomBytes() {
-        return budget.space(null).roomBytes();
+        return budget.space(0).roomBytes();
     }
 
     @Override
@@ -258,8 +258,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public Space space(long deployment) {
         AssembledPart part = parts.get(deployment);
         return part == null || part.live.isAlive()
-                ? budget.space(part == null ? null : part.live.account)
-                : budget.space(weight(part) - part.store.sharing().savedBytes());
+                ? budget.space(part == null ? 0 : part.live.account.storedBytes())
+                : budget.space(weight(part) - part.store.sharedBytes());
     }
 
     @Override
@@ -388,32 +388,17 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void limitStoredBytes(long bytes) {
-        changeBudget(() -> budget.limit(bytes));
-    }
-
-    @Override
-    public void allowStepBytes(long bytes) {
-        changeBudget(() -> budget.allowSteps(bytes));
-    }
-
-    @Override
-    public void limitWaitingBytes(long bytes) {
-        budget.limitRequests(bytes);
+    public void limitMemory(long bytes, long stepBytes) {
+        long stepBytesBefore = budget.stepBytes();
+        budget.limit(bytes, stepBytes);
+        if (budget.stepBytes() > stepBytesBefore) {
+            alive().forEach(AssembledPart::searchAgain);
+        }
     }
 
     @Override
     public Map<String, Long> counters() {
         return context.counters();
-    }
-
-    /** A step that was too large may fit afterwards. */
-    private void changeBudget(Runnable change) {
-        long stepBytes = budget.stepBytes();
-        change.run();
-        if (budget.stepBytes() > stepBytes) {
-            alive().forEach(AssembledPart::searchAgain);
-        }
     }
 
     private void change(long deployment, Runnable saved, Consumer<AssembledPart> change) {

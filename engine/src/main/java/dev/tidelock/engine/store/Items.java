@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ public final class Items {
     private long tailHeapBytes;
     private long segmentHeapBytes;
 
+    /** The part of {@link #segmentHeapBytes} that is of chunks. */
+    private long loadedHeapBytes;
+
     Items(Sharing sharing) {
         this.sharing = sharing;
     }
@@ -56,7 +61,7 @@ public final class Items {
         if (segments != null) {
             for (Segment segment : segments) {
                 if (!segment.isLoaded()) {
-                    return segment.start();
+                    return segment.loadedEnd();
                 }
             }
         }
@@ -83,8 +88,40 @@ public final class Items {
         return segments == null ? List.of() : segments;
     }
 
-    public Segment lastSegment() {
-        return requireNonNull(segments).getLast();
+    /** Of an item before the tail. */
+    public Segment segmentAt(long index) {
+        return requireNonNull(Iterables.find(segments(), segment -> index < segment.end));
+    }
+
+    public int segmentCount() {
+        return segments == null ? 0 : segments.size();
+    }
+
+    /** The first loose item at or after the index, or else the end. */
+    public long firstLooseFrom(long index) {
+        if (index < tail.start() && segmentHeapBytes > loadedHeapBytes) {
+            for (Segment segment : segments()) {
+                if (segment.isLoose() && index < segment.end) {
+                    return Math.max(index, segment.start());
+                }
+            }
+        }
+        return Math.max(index, tail.start());
+    }
+
+    /** One chunk can have the loose items from the index up to the result. */
+    public long looseEnd(long index) {
+        return ringAt(index).end();
+    }
+
+    /** The items from the start up to the result are in the heap, and take at most so much of it. */
+    public long endWithin(long heapBytes) {
+        long index = start();
+        long left = heapBytes;
+        for (long stop = loadedEnd(); index < stop && (left -= heapBytesAt(index)) >= 0; ) {
+            index++;
+        }
+        return index;
     }
 
     /** A chunk counts in full until its last item has left, since only a leader knows its items' sizes. */
@@ -117,6 +154,15 @@ public final class Items {
         return tailHeapBytes + segmentHeapBytes;
     }
 
+    public long looseHeapBytes() {
+        return heapBytes() - loadedHeapBytes;
+    }
+
+    /** What an item takes of the heap on average, when it is there. */
+    public long meanHeapBytes() {
+        return OVERHEAD_BYTES + bytes() / Math.max(1, size());
+    }
+
     public long tailHeapBytes() {
         return tailHeapBytes;
     }
@@ -125,27 +171,42 @@ public final class Items {
         return heapBytesOf(at(index));
     }
 
-    /** An item below {@link #loadedEnd}, or in the tail. */
+    /** An item below {@link #loadedEnd}, or a loose one. */
     public Value at(long index) {
-        if (segments != null && index < tail.start()) {
-            for (Segment segment : segments) {
-                if (index < segment.end) {
-                    return segment.values.at(index);
-                }
-            }
-        }
-        return tail.at(index);
+        return ringAt(index).at(index);
     }
 
-    public List<Value> copyOfTail(long from, long to) {
-        return copy(tail, from, to);
+    /** See {@link #looseEnd}. */
+    public List<Value> copyOfLoose(long from, long to) {
+        return copy(ringAt(from), from, to);
     }
 
-    /** Takes what is left of the segment from all the items of its chunk. */
-    public void load(Segment segment, List<Value> items) {
+    /** Takes the segment's next items from all those of its chunk: the fewest that take so much of the heap, or else all. */
+    public void load(Segment segment, List<Value> items, long heapBytes) {
         checkArgument(items.size() == segment.chunk().count(), "%s items are not %s", items.size(), segment.chunk());
-        while (!segment.isLoaded()) {
+        long before = segment.loadedBytes;
+        while (!segment.isLoaded() && segment.loadedBytes - before < heapBytes) {
             addTo(segment, items.get(Math.toIntExact(segment.values.end() - segment.origin)));
+        }
+    }
+
+    /** Lets go of the chunks' items from that index on. */
+    public void unloadFrom(long index) {
+        long keptBytes = 0;
+        for (Segment segment : segments()) {
+            if (keptBytes == loadedHeapBytes) {
+                return;
+            }
+            if (!segment.isLoose()) {
+                forEach(
+                        segment.values,
+                        Math.max(index, segment.start()),
+                        segment.values.end(),
+                        value -> count(segment, -heapBytesOf(value)));
+                segment.values.dropFrom(index);
+                segment.values.shrink();
+                keptBytes += segment.loadedBytes;
+            }
         }
     }
 
@@ -203,9 +264,19 @@ public final class Items {
 
     void seal(long first, Chunk chunk) {
         long stop = first + chunk.count();
-        checkArgument(tail.start() <= first && first < stop && stop <= end(), "the tail lacks %s to %s", first, stop);
-        addSegment(new Segment(first, stop, first, chunk));
-        dropFromTail(stop);
+        checkArgument(
+                firstLooseFrom(first) == first && first < stop && stop <= looseEnd(first),
+                "%s to %s are not loose",
+                first,
+                stop);
+        Segment sealed = new Segment(first, stop, first, chunk);
+        if (first < tail.start()) {
+            split(segmentAt(first), sealed);
+        } else {
+            addSegment(sealed);
+            dropFromTail(stop);
+            tail.shrink();
+        }
     }
 
     void stamp(long newer, long epochMillis) {
@@ -252,17 +323,47 @@ public final class Items {
         chunkBytes += sealed.chunk().itemBytes();
     }
 
+    /** Puts the sealed segment in the place of the loose one's items of that range. */
+    private void split(Segment loose, Segment sealed) {
+        Segment before = new Segment(loose.start(), sealed.start(), loose.start(), null);
+        Segment after = new Segment(sealed.end, loose.end, sealed.end, null);
+        forEach(loose.values, before.start(), before.end, value -> addTo(before, value));
+        forEach(loose.values, sealed.start(), sealed.end, this::releaseLoose);
+        forEach(loose.values, after.start(), after.end, value -> addTo(after, value));
+        count(loose, -loose.loadedBytes);
+        chunkBytes += sealed.chunk().itemBytes();
+        segments = requireNonNull(segments).stream()
+                .flatMap(segment -> segment.equals(loose) ? Stream.of(before, sealed, after) : Stream.of(segment))
+                .filter(segment -> segment.start() < segment.end)
+                .collect(toCollection(ArrayDeque::new));
+    }
+
+    private Ring<Value> ringAt(long index) {
+        if (segments != null && index < tail.start()) {
+            for (Segment segment : segments) {
+                if (index < segment.end) {
+                    return segment.values;
+                }
+            }
+        }
+        return tail;
+    }
+
     private void addTo(Segment segment, Value value) {
         segment.values.add(value);
-        segment.loadedBytes += heapBytesOf(value);
-        segmentHeapBytes += heapBytesOf(value);
+        count(segment, heapBytesOf(value));
+    }
+
+    private void count(Segment segment, long moreHeapBytes) {
+        segment.loadedBytes += moreHeapBytes;
+        segmentHeapBytes += moreHeapBytes;
+        loadedHeapBytes += segment.isLoose() ? 0 : moreHeapBytes;
     }
 
     private void dropFrom(Segment segment, long stop) {
         for (long index = segment.start(); index < Math.min(stop, segment.values.end()); index++) {
             Value value = segment.values.at(index);
-            segment.loadedBytes -= heapBytesOf(value);
-            segmentHeapBytes -= heapBytesOf(value);
+            count(segment, -heapBytesOf(value));
             if (segment.isLoose()) {
                 releaseLoose(value);
             }

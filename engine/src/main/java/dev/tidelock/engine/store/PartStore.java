@@ -35,7 +35,9 @@ public final class PartStore {
     private final Map<Integer, Effect.Locate> locations = new LinkedHashMap<>(0);
     private final Map<Integer, Long> revisions = new TreeMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
-    private final Sharing sharing = new Sharing();
+    private final Sharing ofItems = new Sharing();
+    private final Sharing ofOutcomes = new Sharing();
+    private final Sharing ofCells = new Sharing();
     private Stage stage = Stage.RUNNING;
     private long steps;
     private long timeNanos;
@@ -52,6 +54,7 @@ public final class PartStore {
         for (Fragment fragment : part().fragments()) {
             for (End end : fragment.ends()) {
                 boolean buffer = end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP;
+                Sharing sharing = sharing(end.kind());
                 Items items =
                         buffer ? buffers.computeIfAbsent(end.name(), name -> new Items(sharing)) : new Items(sharing);
                 ends.add(new EndStore(ends.size(), end, items, sharing));
@@ -107,8 +110,32 @@ public final class PartStore {
         return revisions.getOrDefault(origin, 0L);
     }
 
-    public Sharing sharing() {
-        return sharing;
+    /** Buffers, ports and cells count towards different pools, so a value is shared only among ends of one of these. */
+    public Sharing sharing(End.Kind kind) {
+        return switch (kind) {
+            case PUSH, POP -> ofItems;
+            case PUT, TAKE -> ofOutcomes;
+            case CELL -> ofCells;
+        };
+    }
+
+    /** See {@link Sharing#count}. */
+    public void countSharing() {
+        for (Sharing sharing : List.of(ofItems, ofOutcomes, ofCells)) {
+            sharing.count(ends.stream()
+                    .filter(end -> sharing(end.end().kind()).equals(sharing))
+                    .toList());
+        }
+    }
+
+    public long sharedBytes() {
+        return ofItems.savedBytes() + ofOutcomes.savedBytes() + ofCells.savedBytes();
+    }
+
+    void interruptSharing() {
+        ofItems.interrupt();
+        ofOutcomes.interrupt();
+        ofCells.interrupt();
     }
 
     public List<EndStore> ends() {

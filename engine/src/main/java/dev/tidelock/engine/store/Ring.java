@@ -77,6 +77,13 @@ public final class Ring<T> {
         }
     }
 
+    /** Gives back the room that it does not need now. */
+    void shrink() {
+        if (slots.length > 4 * Math.max(SMALLEST, size())) {
+            resize(Math.max(SMALLEST - 1, size()));
+        }
+    }
+
     /** Empties the window and moves it, backwards if need be. */
     public void restart(long index) {
         dropBefore(end);

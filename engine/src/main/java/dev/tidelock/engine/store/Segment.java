@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * a range of a chunk. Only a leader loads a chunk's items, and that is no change of durable state.
  */
 public final class Segment {
-    /** It starts at the first item that is left. It is empty unless it has all of them. */
+    /** What a leader's two stores and its host keep for each one that is not loaded. */
+    public static final int HEAP_BYTES = 400;
+
+    /** It starts at the first item that is left. Of a chunk it has only the first ones, or none. */
     final Ring<Value> values;
 
     final long end;
@@ -40,9 +43,17 @@ public final class Segment {
         return values.end() == end;
     }
 
-    /** What it takes of the heap, or at most will when it is loaded. */
-    public long heapBytes() {
-        return isLoaded() ? loadedBytes : chunk().itemBytes() + chunk().count() * Items.OVERHEAD_BYTES;
+    public long loadedEnd() {
+        return values.end();
+    }
+
+    public long loadedBytes() {
+        return loadedBytes;
+    }
+
+    /** What all of its chunk takes of the heap while it is read. */
+    public long chunkHeapBytes() {
+        return chunk().itemBytes() + chunk().count() * Items.OVERHEAD_BYTES;
     }
 
     /** Of one that is not loose. */

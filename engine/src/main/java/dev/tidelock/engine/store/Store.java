@@ -67,7 +67,7 @@ public final class Store {
         switch (effect) {
             case Effect.Select select -> {
                 selected = part(select.deployment());
-                selected.sharing().interrupt();
+                selected.interruptSharing();
             }
             case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
             case Effect.SkipTerms skip -> skippedTerms = skip.count();
@@ -94,7 +94,7 @@ public final class Store {
     /** The items that the effect, which must be the next to be applied, takes out of the heap. */
     public List<Value> itemsOf(Effect.Seal seal) {
         Items items = requireNonNull(selected).ends().get(seal.end()).items();
-        return items.copyOfTail(seal.first(), seal.first() + seal.chunk().count());
+        return items.copyOfLoose(seal.first(), seal.first() + seal.chunk().count());
     }
 
     public Set<Chunk> chunks() {

@@ -30,6 +30,6 @@ public final class Weight {
                 ledger.forEachSavedPut(value -> bytes[0] += value.heapBytes());
             }
         }
-        return bytes[0] - part.sharing().savedBytes();
+        return bytes[0] - part.sharedBytes();
     }
 }

@@ -78,7 +78,7 @@ class ItemsTest {
             case 1, 2 -> {
                 if (leader.tailStart() < leader.end()) {
                     long first = random.nextLong(leader.tailStart(), leader.end());
-                    Chunk chunk = write(leader.copyOfTail(first, random.nextLong(first, leader.end()) + 1));
+                    Chunk chunk = write(leader.copyOfLoose(first, random.nextLong(first, leader.end()) + 1));
                     both.forEach(items -> items.seal(first, chunk));
                 }
             }
@@ -90,7 +90,7 @@ class ItemsTest {
             case 4 -> {
                 for (Segment segment : leader.segments()) {
                     if (!segment.isLoaded() && random.nextBoolean()) {
-                        leader.load(segment, requireNonNull(files.get(segment.chunk())));
+                        leader.load(segment, requireNonNull(files.get(segment.chunk())), Long.MAX_VALUE);
                     }
                 }
             }

@@ -259,7 +259,7 @@ class DurableWaitingTest {
     @Test
     void savedPutsOfAbsentClientsCountTowardsTheShardsMemory() {
         cluster = new Lockstep(PRIORITY, "hi=0 lo=0 out=0");
-        cluster.host(0).engine.admin().limitStoredBytes(8 << 20);
+        cluster.host(0).engine.admin().limitMemory(6 << 20, 0);
         Value large = Value.json('"' + "x".repeat(1 << 20) + '"');
         for (int client = 0; client < 4; client++) {
             Service high = cluster.open("hi", "crane-" + client);

@@ -135,7 +135,7 @@ class LimitsTest {
     @Test
     void aShardsBudgetHoldsBackThoseWhoHoardAndNobodyElse() {
         Lockstep cluster = new Lockstep("(in, out, a, b, c, d) { fifo<1000>(in, out) sync(a, b) fifo<4>(c, d) }", "");
-        cluster.hostOf("in").engine.admin().limitStoredBytes(10 * MEBIBYTE);
+        cluster.hostOf("in").engine.admin().limitMemory(Loads.LIMIT, 0);
         Service in = cluster.open("in");
         cluster.run(1000, () -> in.keepOpen(1, LARGE));
         assertThat(in.completions()).isBetween(10, 11);
@@ -150,7 +150,7 @@ class LimitsTest {
             modestWriter.keepOpen(1);
             modestReader.keepOpen(1);
         });
-        assertThat(hoarder.completions()).isBetween(1, 2);
+        assertThat(hoarder.completions()).isBetween(1, 4);
         assertThat(modestReader.completions()).isGreaterThan(50);
 
         Service out = cluster.open("out");

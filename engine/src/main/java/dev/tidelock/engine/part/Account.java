@@ -1,0 +1,205 @@
+package dev.tidelock.engine.part;
+
+import dev.tidelock.engine.Pool;
+import dev.tidelock.engine.part.Budget.Kind;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.store.Sharing;
+import dev.tidelock.model.End;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one part holds of its shard's {@link Budget}. For the rule of fairness, it is the owner of all the part's holders. */
+public final class Account {
+    static final int TOMBSTONE_BYTES = 104;
+
+    private record Reservation(long bytes, Runnable granted) {}
+
+    private final Budget budget;
+    private final PartStore store;
+    private final Map<Kind, Use> uses = new EnumMap<>(Kind.class);
+    private final Use requests;
+    private long tombstones;
+    private boolean open = true;
+
+    Account(Budget budget, PartStore store) {
+        this.budget = budget;
+        this.store = store;
+        this.requests = of(Kind.REQUESTS);
+        budget.accounts.add(this);
+    }
+
+    public Use of(Kind kind) {
+        return uses.computeIfAbsent(kind, Use::new);
+    }
+
+    /** What a copy of the part holds too. */
+    public long storedBytes() {
+        return uses.values().stream()
+                .filter(use -> use.kind != Kind.LOADED_ITEMS && use.kind != Kind.REQUESTS && use.kind != Kind.ROUNDS)
+                .mapToLong(use -> use.bytes)
+                .sum();
+    }
+
+    /** A request that is next in its lane counts as a holder of its own, since all the others may be waiting for it. */
+    public boolean hasRoomToWait(boolean next) {
+        return requests.allows(next ? 0 : requests.bytes);
+    }
+
+    public void countRequests(long moreBytes) {
+        requests.add(moreBytes);
+    }
+
+    public void countTombstones(long more) {
+        if (open) {
+            tombstones += more;
+            budget.tombstones += more;
+            of(Kind.ENDED).add(more * TOMBSTONE_BYTES);
+        }
+    }
+
+    /** The part has dropped its items, and takes no more. */
+    public void close() {
+        countTombstones(-tombstones);
+        uses.values().forEach(Use::close);
+        open = false;
+        budget.accounts.remove(this);
+    }
+
+    /** A limit that the part's occupants have of their own has changed. */
+    public void review() {
+        List.copyOf(uses.values()).forEach(Use::review);
+    }
+
+    void reviewIfClosed() {
+        uses.values().forEach(Use::reviewIfClosed);
+    }
+
+    /** The part's use of one pool. */
+    public final class Use {
+        private final Kind kind;
+        private final Pool pool;
+        private final @Nullable Sharing sharing;
+        private final Set<Occupant> occupants = new LinkedHashSet<>(0);
+        private final Deque<Reservation> reservations = new ArrayDeque<>(0);
+
+        /** As if no value were shared. */
+        private long grossBytes;
+
+        private long bytes;
+        private boolean wasClosed;
+
+        private Use(Kind kind) {
+            this.kind = kind;
+            this.pool = budget.pool(kind);
+            this.sharing = switch (kind) {
+                case LOOSE_ITEMS -> store.sharing(End.Kind.PUSH);
+                case KEPT_TAKES -> store.sharing(End.Kind.TAKE);
+                case STATE -> store.sharing(End.Kind.CELL);
+                default -> null;
+            };
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        public void add(long moreBytes) {
+            grossBytes += moreBytes;
+            if (open) {
+                set(sharing == null ? grossBytes : Math.max(0, grossBytes - sharing.savedBytes()));
+            }
+        }
+
+        /** Whether a holder of so many bytes may have more. Empty buffers and readers go on while the shard as a whole has room. */
+        public boolean allows(long heldBytes) {
+            return budget.isAmple()
+                    || pool.allows(bytes, heldBytes, 0)
+                    || (heldBytes == 0
+                            && (kind == Kind.LOOSE_ITEMS || kind == Kind.KEPT_TAKES)
+                            && budget.whole.allows(bytes, 0, 0));
+        }
+
+        /** Counts so many bytes as soon as there is room, and then runs {@code granted}. The caller gives them back. */
+        public void reserve(long moreBytes, Runnable granted) {
+            reservations.add(new Reservation(moreBytes, granted));
+            if (open && reservations.size() == 1 && !grantFirst()) {
+                budget.reserving.add(this);
+                budget.scheduleRelief();
+            }
+        }
+
+        boolean isReserving() {
+            return !reservations.isEmpty();
+        }
+
+        boolean grantFirst() {
+            Reservation first = reservations.peek();
+            if (first == null) {
+                return false;
+            }
+            var _ = pool.evict(pool.shortfallBytes(bytes, 0, first.bytes()), budget.context.nowNanos);
+            if (!pool.allows(bytes, 0, first.bytes())) {
+                return false;
+            }
+            add(reservations.remove().bytes());
+            first.granted().run();
+            return true;
+        }
+
+        void join(Occupant occupant) {
+            occupants.add(occupant);
+            if (open && occupant instanceof Pool.Evictable evictable) {
+                pool.watch(evictable);
+            }
+        }
+
+        void leave(Occupant occupant) {
+            occupants.remove(occupant);
+            setHeldBack(occupant, false);
+            if (occupant instanceof Pool.Evictable evictable) {
+                pool.unwatch(evictable);
+            }
+        }
+
+        void setHeldBack(Occupant occupant, boolean heldBack) {
+            if (heldBack && open) {
+                budget.heldBack.add(occupant);
+                budget.scheduleRelief();
+            } else {
+                budget.heldBack.remove(occupant);
+            }
+        }
+
+        private void set(long newBytes) {
+            long moreBytes = newBytes - bytes;
+            if (moreBytes != 0) {
+                bytes = newBytes;
+                budget.add(kind, pool, moreBytes);
+            }
+        }
+
+        private void review() {
+            List.copyOf(occupants).forEach(Occupant::rejudge);
+        }
+
+        private void reviewIfClosed() {
+            boolean closed = !allows(0);
+            if (closed && !wasClosed) {
+                review();
+            }
+            wasClosed = closed;
+        }
+
+        private void close() {
+            List.copyOf(occupants).forEach(this::leave);
+            reservations.clear();
+            set(0);
+        }
+    }
+}
