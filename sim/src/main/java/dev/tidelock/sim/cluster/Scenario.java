@@ -133,6 +133,17 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    /** A random connector that is placed at random, so that at least one of its regions is cut. */
+    static Scenario drawCut(SplittableRandom random) {
+        while (true) {
+            Connector connector = RandomConnectors.generate(random.nextLong());
+            Plan plan = placeAtRandom(connector, 1, random);
+            if (plan.parts().stream().flatMap(part -> part.fragments().stream()).anyMatch(fragment -> !fragment.cuts().isEmpty())) {
+                return new Scenario(connector, plan);
+            }
+        }
+    }
+
     /** Places each node on the shard whose number {@code shards} gives for it, or leaves that to the planner. */
     static Scenario placed(Connector connector, Map<String, Integer> shards) {
         return placed(connector, shards, 1);

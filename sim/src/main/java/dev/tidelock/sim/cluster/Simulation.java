@@ -54,27 +54,30 @@ public final class Simulation {
 
     /** Throws, naming the seed, if a promise or an invariant is broken. */
     public static Summary run(long seed) {
-        return run(seed, Pace.ERRATIC, simulation -> simulation.runWithFaults(() -> {}));
+        return run(seed, Pace.ERRATIC, Scenario::draw, simulation -> simulation.runWithFaults(() -> {}));
     }
 
     /** As {@link #run}, with a {@link Restorer} among the faults. */
     static Summary runWithRestores(long seed, boolean holds) {
         return run(
                 seed,
-                Pace.ERRATIC,
-                simulation -> simulation.runWithFaults(
+                Pace.ERRATIC, Scenario::draw, simulation -> simulation.runWithFaults(
                         new Restorer(simulation.world, simulation.random.split(), holds)::stop));
     }
 
     /** A run under steady load that holds each step to the {@link WaitBound}. The seed scales its delays by 1, 10 or 100. */
     public static Summary runTimed(long seed) {
-        return run(seed, new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true), Simulation::runWithinBound);
+        return run(seed, new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true), random -> Scenario.drawContested(random).withPatience(0), Simulation::runWithinBound);
     }
 
-    private static Summary run(long seed, Pace pace, Function<Simulation, Summary> course) {
+    /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
+    public static Summary runCalm(long seed) {
+        return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
+    }
+
+    private static Summary run(long seed, Pace pace, Function<SplittableRandom, Scenario> draw, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
-        Scenario scenario =
-                pace.steady() ? Scenario.drawContested(random.split()).withPatience(0) : Scenario.draw(random.split());
+        Scenario scenario = draw.apply(random.split());
         try {
             return course.apply(new Simulation(scenario, pace, random));
         } catch (RuntimeException e) {
@@ -107,8 +110,15 @@ public final class Simulation {
         boolean fell = !world.tripwire.isArmed();
         world.tripwire.disarm();
         simulation.awaitOperator();
-        Summary summary = simulation.finish();
+        Summary summary = simulation.finish(SETTLE_NANOS);
         return fell ? Optional.of(summary) : Optional.empty();
+    }
+
+    private Summary runWithoutFaults() {
+        issueOperations(8);
+        world.clock.runFor(SECOND / 5);
+        world.timeoutsAllowed = false;
+        return finish(SECOND / 5);
     }
 
     private Summary runWithFaults(Runnable whenFaultsEnd) {
@@ -124,13 +134,13 @@ public final class Simulation {
         world.timeoutsAllowed = false;
         issueOperations(8);
         world.clock.runFor(random.nextLong(SECOND / 5));
-        checkProgress(nemesis.partition());
+        checkProgress(nemesis.partition(), SETTLE_NANOS);
         world.network.heal();
         if (world.clients.stream().anyMatch(Client::isAway) && random.nextBoolean()) {
             // Long enough for leases to run out.
             world.clock.runFor(11 * SECOND);
         }
-        return finish();
+        return finish(SETTLE_NANOS);
     }
 
     /** The bound must hold at first, after a burst of faults, on each side of a partition, and after that has healed. */
@@ -168,9 +178,9 @@ public final class Simulation {
         }
     }
 
-    private Summary finish() {
+    private Summary finish(long settleNanos) {
         issueOperations(4);
-        checkProgress(List.of(world.shards.keySet()));
+        checkProgress(List.of(world.shards.keySet()), settleNanos);
         world.clients.forEach(Client::finish);
         boolean decided =
                 check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND).clean();
@@ -209,8 +219,8 @@ public final class Simulation {
     }
 
     /** Waits until clients have heard nothing for a while. No step may be enabled all through that time. */
-    private void checkProgress(List<Set<Integer>> sides) {
-        world.clock.runFor(SETTLE_NANOS);
+    private void checkProgress(List<Set<Integer>> sides, long settleNanos) {
+        world.clock.runFor(settleNanos);
         long settled;
         long steps;
         List<List<End>> stuck;

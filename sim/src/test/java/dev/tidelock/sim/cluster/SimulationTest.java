@@ -44,9 +44,14 @@ class SimulationTest {
     }
 
     @Test
+    void randomConnectorsThatAreCutAtRandomAgreeWithTheReference() {
+        assertThat(Seeds.run(Simulation::runCalm, FIRST, SEEDS / 50).failures()).isEmpty();
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         LongStream.range(FIRST, FIRST + 100)
                 .parallel()
-                .forEach(seed -> assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)));
+                .forEach(seed -> assertThat(Simulation.run(seed)).as("seed %d", seed).isEqualTo(Simulation.run(seed)));
     }
 }
