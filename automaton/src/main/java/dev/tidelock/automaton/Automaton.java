@@ -46,9 +46,6 @@ public interface Automaton {
     /** As {@link #explain(int)}, or it throws {@link Patience.RanOut}. */
     List<Obstacle> explain(int end, Patience patience);
 
-    /** Whether an item could flow through both ends if only the second became ready. It may throw {@link Patience.RanOut}. */
-    boolean lacksOnly(int end, int other, Patience patience);
-
     /**
      * Says that a {@linkplain Step#propose proposed} step will fire, before its uses are made visible. Those that it serves go to
      * the back of their queues.

@@ -62,13 +62,6 @@ final class Explainer implements View {
         }
     }
 
-    boolean lacksOnly(int end, int other, Patience patience) {
-        effort.begin(patience);
-        supposed.clear();
-        supposed.add(other);
-        return circuit.kind[other] != Kind.CELL && couldShareStep(end, other);
-    }
-
     private List<Obstacle> obstacles(int end) {
         if (circuit.firstWire[end] == circuit.firstWire[end + 1]) {
             return List.of();

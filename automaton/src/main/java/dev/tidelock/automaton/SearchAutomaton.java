@@ -101,11 +101,6 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
-    public boolean lacksOnly(int end, int other, Patience patience) {
-        return explainer().lacksOnly(end, other, patience);
-    }
-
-    @Override
     public List<Obstacle> explain(int end, Ends others, Patience patience) {
         OversizeSteps passedOver = oversize;
         Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);

@@ -26,12 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
 public final class BufferEnd extends OwnEnd {
-    /** After so many rounds in a row have relied on the buffer's fill, they leave it to its other end. */
-    private static final int REASON_ROUNDS_IN_A_ROW = 8;
-
-    /** Long enough for the other end's offer to reach a coordinator elsewhere, and for a prepare to come back. */
-    private static final long BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
     /** How long it waits for a coordinator that it has had to refuse, whose request may have gone meanwhile. */
     private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -48,9 +42,6 @@ public final class BufferEnd extends OwnEnd {
 
     /** Runs while this end is no reason, since that has kept a round from the other. */
     private Timers.@Nullable Timer yielding;
-
-    /** The rounds that rely on this end have kept a share waiting in vain for the other. */
-    private boolean overdue;
 
     /** Only for a large buffer that rounds fill. */
     private @Nullable Turnover turnover;
@@ -102,18 +93,15 @@ public final class BufferEnd extends OwnEnd {
     public boolean isBlockedBriefly() {
         return twin != null
                 && twin.reasons > 0
-                && !twin.overdue
-                && twin.region.id != region.id
+                && twin.owner != null
+                && twin.region.reaches(twin.owner.shard())
                 && !broken
                 && !super.isOutOfService();
     }
 
     @Override
-    public void awaitedInVain() {
-        if (twin != null && twin.reasons > 0) {
-            twin.overdue = true;
-            changed();
-        }
+    public boolean outranksBlocker(Chain chain) {
+        return twin != null && (region.id == twin.region.id ? chain.equals(twin.owner) : region.id < twin.region.id);
     }
 
     /** A step may rely on one end of a buffer and use the other. */
@@ -132,7 +120,6 @@ public final class BufferEnd extends OwnEnd {
                 && twin.reserved == 0
                 && yielding == null
                 && !awaitsDisk()
-                && reasonRounds < REASON_ROUNDS_IN_A_ROW
                 && !(kind() == End.Kind.PUSH && isOverLimit());
     }
 
@@ -259,28 +246,18 @@ public final class BufferEnd extends OwnEnd {
         }
     }
 
-    /** A shorter break is none: the next round would be here before the other end's region has run. */
-    @Override
-    public void release(Hold hold, boolean happened) {
-        super.release(hold, happened);
-        if (hold.role() == Hold.Role.REASON && reasons == 0) {
-            overdue = false;
-            int rounds = reasonRounds;
-            region.context.timers.after(BREAK_NANOS, () -> {
-                if (reasonRounds == rounds) {
-                    reasonRounds = 0;
-                    changed();
-                }
-            });
-        }
-    }
-
-    /** A distant coordinator's prepare comes after any fixed break, so the next break lasts until it is back. */
     @Override
     public void needRefused() {
         if (twin != null && twin.reasons > 0 && twin.yielding == null) {
             twin.yielding = region.context.timers.after(RETURN_NANOS, twin::stopYielding);
             twin.changed();
+        }
+    }
+
+    @Override
+    public void needMet() {
+        if (twin != null) {
+            twin.stopYielding();
         }
     }
 

@@ -15,6 +15,7 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,6 +76,7 @@ public final class Coordinator {
     private final Runnable goOn;
     private boolean mayDecide;
     private boolean retrying;
+    private boolean reliesOnBuffers;
 
     /** It is spacing out its rounds, and so will probably send the next one within a few milliseconds. */
     private boolean pausing;
@@ -109,6 +111,11 @@ public final class Coordinator {
     /** Whether a step at this end must wait for one that is under way, although that does not hold it. */
     public boolean owesFirstPlaceAt(LiveEnd end) {
         return precedence.isOwedAt(end);
+    }
+
+    /** See {@link Precedence#earliestRound}. */
+    public long earliestRoundAt(LiveEnd end, boolean mayRelyOnAbsence) {
+        return precedence.earliestRound(end, mayRelyOnAbsence);
     }
 
     /**
@@ -163,6 +170,7 @@ public final class Coordinator {
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
             mayRelyOnAbsence |= Sight.mayBeAbsence(hold);
+            reliesOnBuffers |= hold.role() == Hold.Role.REASON && !end.kind().port() && end.kind() != End.Kind.CELL;
             hasOptions |= hold.optional() && !end.definition.lossy();
             if (end.isHeld() && end.lastRound != round.id.number()) {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));
@@ -307,7 +315,7 @@ public final class Coordinator {
     }
 
     private boolean isReady(Round round, Map<LiveEnd, Integer> owedPlaces) {
-        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom(owedPlaces);
+        boolean ready = round.yetToVote.isEmpty() && !round.lacksRoom(owedPlaces) && !precedence.holdsBack(round);
         for (Round predecessor : round.predecessors) {
             ready &= predecessor.decided;
             if (predecessor.decided && predecessor.isCutShort() && round.prefix > 0) {
@@ -464,9 +472,8 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close());
+            relay.forward(round.close(reliesOnBuffers));
             looks.closed(round);
-            precedence.closed(round, opened.getFirst());
             if (round.shares.isEmpty()) {
                 reconsider();
             }
@@ -474,6 +481,7 @@ public final class Coordinator {
                 hops = Math.max(hops, piece.route.size() - 1);
             }
         }
+        precedence.closed(opened);
         opened.clear();
         if (hops >= LONG_ROUTE_HOPS) {
             pausing = true;

@@ -4,38 +4,35 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
-import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Chain;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the shares that need a buffer on whose other end rounds rely, until those are over. Their requests may not live to make
- * a second try. A share holds nothing here and waits for a limited time, so rounds cannot deadlock.
+ * Delays the shares that need a buffer on whose other end rounds rely, until those are over or their coordinator is out of reach. If
+ * the share's own coordinator relies on buffers too, each could wait for the other. Then only the one that outranks the other waits.
  */
 final class Lobby {
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-    private record Share(RoundId round, List<OwnEnd> awaited, long untilNanos, Runnable prepare) {}
+    private record Share(RoundId round, List<OwnEnd> awaited, Runnable prepare) {}
 
     private final Region region;
-    private final Context context;
     private final List<Share> shares = new ArrayList<>(0);
 
     Lobby(Region region) {
         this.region = region;
-        this.context = region.context;
     }
 
     /** A coordinator's shares stay in order. */
-    void enter(RoundId round, List<Messages.Need> needs, Runnable prepare) {
+    void enter(RoundId round, boolean reliesOnBuffers, List<Messages.Need> needs, Runnable prepare) {
         List<OwnEnd> awaited = new ArrayList<>(0);
         for (Messages.Need need : needs) {
             OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
-            if (end.isBlockedBriefly() && !awaited.contains(end)) {
+            if (end.isBlockedBriefly()
+                    && (!reliesOnBuffers || end.outranksBlocker(Chain.of(round)))
+                    && !awaited.contains(end)) {
                 awaited.add(end);
                 end.needRefused();
             }
@@ -43,8 +40,7 @@ final class Lobby {
         if (awaited.isEmpty() && shares.stream().noneMatch(share -> share.round.shard() == round.shard())) {
             prepare.run();
         } else {
-            shares.add(new Share(round, awaited, context.nowNanos + LONGEST_WAIT_NANOS, prepare));
-            context.timers.after(LONGEST_WAIT_NANOS, region::schedule);
+            shares.add(new Share(round, awaited, prepare));
         }
     }
 
@@ -61,13 +57,12 @@ final class Lobby {
         Set<Integer> waiting = new HashSet<>();
         for (Iterator<Share> each = shares.iterator(); each.hasNext(); ) {
             Share share = each.next();
-            if (context.nowNanos >= share.untilNanos) {
-                share.awaited.forEach(OwnEnd::awaitedInVain);
-            }
             if (waiting.contains(share.round.shard()) || share.awaited.stream().anyMatch(OwnEnd::isBlockedBriefly)) {
                 waiting.add(share.round.shard());
+                share.awaited.forEach(OwnEnd::needRefused);
             } else {
                 each.remove();
+                share.awaited.forEach(OwnEnd::needMet);
                 share.prepare.run();
             }
         }

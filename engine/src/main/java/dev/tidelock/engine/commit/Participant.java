@@ -99,7 +99,7 @@ final class Participant {
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
     void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
         List<Messages.Need> needs = Wire.needs(wanted);
-        lobby.enter(round, needs, () -> prepare(round, wanted, needs, items, votesLast));
+        lobby.enter(round, wanted.getReliesOnBuffers(), needs, () -> prepare(round, wanted, needs, items, votesLast));
     }
 
     private void prepare(

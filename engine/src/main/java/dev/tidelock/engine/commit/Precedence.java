@@ -8,24 +8,33 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /**
  * Keeps a younger put from passing one that has had to wait. A round binds the coordinator's takes only when it is decided,
  * so the quickest vote would get the first. A round with such a put therefore goes before those of later waves at its sinks,
  * and together with those of its own, unless its vote is late. A put that was served as it came holds up nobody.
+ *
+ * <p>A round that relies on an absence is a wave by itself, since its instant is found for its steps as one run.
  */
 final class Precedence {
+    private static final BinaryOperator<Round> LATER = BinaryOperator.maxBy(Comparator.comparingLong(Round::number));
+
     private final Context context;
 
     /** The rounds that have precedence, and until when. */
     private final Map<Round, Long> untilNanos = new LinkedHashMap<>(0);
 
     private final SetMultimap<LiveEnd, Round> bySink = LinkedHashMultimap.create(0, 0);
+
+    /** By sink, the last of those rounds that is still open. */
+    private final Map<LiveEnd, Round> lastOpen = new LinkedHashMap<>(0);
 
     Precedence(Context context) {
         this.context = context;
@@ -51,20 +60,42 @@ final class Precedence {
             for (Hold hold : holds) {
                 if (hold.role() == Hold.Role.ROOM) {
                     bySink.put(hold.end(), round);
+                    lastOpen.merge(hold.end(), round, LATER);
                     untilNanos.merge(round, context.nowNanos + lateNanos, Math::max);
                 }
             }
         }
     }
 
-    /** To be called in the order of the rounds' numbers, with the first of those that close together. */
-    void closed(Round round, Round first) {
-        round.wave = first.id.number();
-        round.predecessors.forEach(earlier -> round.wave = Math.max(round.wave, earlier.wave + 1));
-        // Its instant was found for its steps as one run.
-        if (round.mayRelyOnAbsence) {
-            end(round);
+    /** The lowest number that the round of a step at that end may have, so that no run with an absence has to be interleaved. */
+    long earliestRound(LiveEnd end, boolean mayRelyOnAbsence) {
+        Round last = lastOpen.isEmpty() ? null : lastOpen.get(end);
+        if (last == null) {
+            return 0;
         }
+        return last.mayRelyOnAbsence ? last.number() : mayRelyOnAbsence ? last.number() + 1 : 0;
+    }
+
+    /** The rounds close together, and are in the order of their numbers. */
+    void closed(List<Round> rounds) {
+        lastOpen.clear();
+        long wave = 0;
+        boolean afterAbsence = true;
+        for (Round round : rounds) {
+            wave = afterAbsence || round.mayRelyOnAbsence ? round.number() : wave;
+            afterAbsence = round.mayRelyOnAbsence;
+            round.wave = wave;
+            round.predecessors.forEach(earlier -> round.wave = Math.max(round.wave, earlier.wave + 1));
+        }
+    }
+
+    /** Whether the round relies on an absence, and must wait for an earlier wave. */
+    boolean holdsBack(Round round) {
+        return round.mayRelyOnAbsence
+                && !bySink.isEmpty()
+                && round.sinks.stream()
+                        .flatMap(sink -> bySink.get(sink).stream())
+                        .anyMatch(other -> other.wave < round.wave);
     }
 
     boolean isOwedAt(LiveEnd sink) {

@@ -213,7 +213,7 @@ public final class Round {
         holds.add(hold);
     }
 
-    Messages.Prepare close() {
+    Messages.Prepare close(boolean reliesOnBuffers) {
         open = false;
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
@@ -223,6 +223,7 @@ public final class Round {
                 Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
         shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
+                .setReliesOnBuffers(reliesOnBuffers)
                 .setNeeds(needs.build().toByteString())));
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         shares.values().forEach(Messages.Needs.Builder::clear);

@@ -58,9 +58,6 @@ public abstract class LiveEnd {
     /** How many holds that were reasons have let go. */
     public int pastReasons;
 
-    /** Rounds that have relied on the end with hardly a break. Only a buffer starts it afresh. */
-    public int reasonRounds;
-
     public boolean broken;
 
     /** For a buffer's reading end: its items may come back to it within this shard. */
@@ -117,7 +114,7 @@ public abstract class LiveEnd {
     /** Whether it would be blocked even if the rounds that hold it had let go. */
     public abstract boolean isOutOfService();
 
-    /** Whether it is blocked only until some rounds of another region end, which a share may wait for. */
+    /** Whether it is blocked only until rounds that rely on its buffer's other end are over, and their coordinator is in reach. */
     public boolean isBlockedBriefly() {
         return false;
     }
@@ -249,7 +246,7 @@ public abstract class LiveEnd {
                 }
             }
             case REASON -> {
-                reasonRounds += reasons++ == 0 || lastRound != round ? 1 : 0;
+                reasons++;
                 lastRound = round;
             }
             case ROOM -> reserved++;

@@ -72,11 +72,16 @@ public abstract class OwnEnd extends LiveEnd {
         return awaitsDisk();
     }
 
-    /** A round has needed the end, and could not have it. */
+    /** A step needs the end, and cannot have it. No further round may block it for now. */
     public void needRefused() {}
 
-    /** It has been {@linkplain #isBlockedBriefly blocked} for longer than a share waits. */
-    public void awaitedInVain() {}
+    /** That step has had its turn, or is gone. */
+    public void needMet() {}
+
+    /** Whether the chain's rounds may wait for those that {@linkplain #isBlockedBriefly block} the end. Such waits form no cycle. */
+    public boolean outranksBlocker(Chain chain) {
+        return false;
+    }
 
     /** Whether the end holds as many bytes as it may. */
     public boolean isOverLimit() {

@@ -65,9 +65,6 @@ public abstract class Region {
     /** Whether that fragment is this one, or above or below it in the tree. */
     public abstract boolean reaches(int shard);
 
-    /** Whether the port lacks only an end here that is {@linkplain LiveEnd#isBlockedBriefly about to be free}, and is then kept so. */
-    public abstract boolean awaitsBuffer(LiveEnd port);
-
     /** Whether a search for a step goes on outside the turns. */
     protected abstract boolean isSearching();
 

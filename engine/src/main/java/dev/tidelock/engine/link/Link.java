@@ -30,6 +30,7 @@ final class Link {
     private long sent;
     private long received;
     private boolean up;
+    private boolean silent;
     private int unansweredHeartbeats;
     private long nextHeartbeatNanos;
 
@@ -38,6 +39,7 @@ final class Link {
         this.peer = peer;
         this.own = links.newEpoch();
         this.outbox = new Outbox(nowNanos);
+        heard(nowNanos);
     }
 
     static Messages.Frame.Builder head(int shard, Messages.Epoch sender, Messages.Epoch receiver, long seq) {
@@ -51,6 +53,10 @@ final class Link {
 
     boolean isUp() {
         return up;
+    }
+
+    boolean isSilent() {
+        return silent;
     }
 
     long dueNanos() {
@@ -124,12 +130,16 @@ final class Link {
     }
 
     void checkSilence(long nowNanos) {
-        if (up && nowNanos >= nextHeartbeatNanos) {
+        if (nowNanos >= nextHeartbeatNanos) {
             nextHeartbeatNanos = nowNanos + Outbox.HEARTBEAT_NANOS;
             unansweredHeartbeats++;
         }
-        if (up && unansweredHeartbeats >= UNANSWERED_HEARTBEATS && links.suspects(peer)) {
+        boolean wasSilent = silent;
+        silent = unansweredHeartbeats >= UNANSWERED_HEARTBEATS && links.suspects(peer);
+        if (silent && up) {
             breakSession(nowNanos);
+        } else if (silent && !wasSilent) {
+            links.listener().linkStaysDown(peer);
         }
     }
 

@@ -25,6 +25,9 @@ public final class Links {
 
         void linkDown(int peer);
 
+        /** A peer with which there was no session has fallen {@linkplain #isSilent silent}. */
+        default void linkStaysDown(int peer) {}
+
         void receive(int peer, Messages.Message message);
     }
 
@@ -91,6 +94,12 @@ public final class Links {
     public boolean isUp(int peer) {
         Link link = links.get(peer);
         return link != null && link.isUp();
+    }
+
+    /** Whether the peer has left heartbeats unanswered, and the host suspects it. */
+    public boolean isSilent(int peer) {
+        Link link = links.get(peer);
+        return link != null && link.isSilent();
     }
 
     public void receive(ByteString frame) {

@@ -36,6 +36,7 @@ final class Attempts {
     /** How many places attempts need at each sink that is held here. Younger steps may have the rest. */
     private final Map<Integer, Integer> owed = new HashMap<>(0);
 
+    private final BlockedBuffers buffers = new BlockedBuffers();
     private boolean outdated;
     private boolean exhausted;
     private boolean awaitsSearch;
@@ -61,6 +62,10 @@ final class Attempts {
 
     boolean isAttempted(int end) {
         return attempted.get(end);
+    }
+
+    boolean areUnderWay() {
+        return !attempted.isEmpty();
     }
 
     IntStream attemptedEnds() {
@@ -105,6 +110,7 @@ final class Attempts {
         if (exhausted) {
             attempted.and(found);
         }
+        buffers.release(end -> !isAttempted(end.viewIndex));
     }
 
     /** Whether another pass is due, though no more news comes. */
@@ -128,8 +134,9 @@ final class Attempts {
             leave(step);
             return false;
         }
-        int[] taken = uses(step)
-                .filter(end -> isOwed(end) || view.waits.keepsFrom(step, end))
+        int[] taken = IntStream.concat(
+                        uses(step).filter(end -> isOwed(end) || view.waits.keepsFrom(step, end)),
+                        ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
                 .toArray();
         if (taken.length > 0) {
             IntStream.of(taken).forEach(withheld::set);
@@ -179,6 +186,7 @@ final class Attempts {
     private void ask(Step step) {
         ends(step).forEach(found::set);
         attempted.or(found);
+        ends(step).mapToObj(view::end).filter(LiveEnd::isBlockedBriefly).forEach(buffers::ask);
     }
 
     private void attempt(Step step) {

@@ -195,7 +195,7 @@ final class Closings {
         return port.free <= port.reserved
                 || port.isAmongFirst(port.reserved + port.unreserved, lane)
                 || (port.pastReasons - request.reasons < 0 && port.owner != null && region.reaches(port.owner.shard()))
-                || (retrying && port.reasonRounds > 0);
+                || (retrying && port.pastReasons + port.reasons != 0);
     }
 
     private boolean hasNoStep(View view, Lane lane, long index, Patience limit) {

@@ -3,24 +3,20 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Context;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a fragment that has just begun to run, after a failover, a move or a change, from passing older requests of which it
  * has yet to hear. It offers and plans nothing until it knows its place in the tree, and the fragments below it have offered. Its ends then
- * begin as a loan to the root.
+ * begin as a loan to the root. It waits for no silent neighbour, and no longer than the promise on failovers allows.
  */
 final class Introductions {
-    /** A neighbour that has not answered by then is taken to be down. It has as long as for its first vote. */
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** A part must run again within 2 s of a failure. The rest is for turns and for clients. */
+    private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1800);
 
-    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-
-    /** A part must run again within 2 s of a failure. This leaves the time for a step and its answer between far sites. */
-    private static final long AFTER_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
-
-    /** A shard that had no leader for longer lacked its majority, or the fragment has begun for another cause. */
-    private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** In commits: a loan, the first step and its answer. */
+    private static final int COMMITS_TO_ANSWER = 3;
 
     private enum Phase {
         UNBEGUN,
@@ -34,6 +30,9 @@ final class Introductions {
     private Phase phase;
     private long beganNanos;
     private long allowedNanos;
+
+    /** Until the first commit is over, the time so far stands in for it. */
+    private long commitNanos = Long.MAX_VALUE;
 
     Introductions(Negotiation negotiation) {
         this.negotiation = negotiation;
@@ -52,15 +51,11 @@ final class Introductions {
             return;
         }
         if (phase == Phase.UNBEGUN) {
-            phase = Phase.LISTENING;
-            beganNanos = region.context.nowNanos;
-            allowedNanos = allowedNanos();
-            region.context.timers.after(SILENCE_NANOS, this::noteNews);
-            region.context.timers.after(allowedNanos, this::noteNews);
+            begin();
         }
         long ageNanos = region.context.nowNanos - beganNanos;
-        boolean late = ageNanos >= allowedNanos;
-        if (phase == Phase.LISTENING && (late || hasHeardAll(ageNanos))) {
+        boolean late = ageNanos + COMMITS_TO_ANSWER * Math.min(ageNanos, commitNanos) >= allowedNanos;
+        if (late || hasHeardAll()) {
             phase = Phase.OVER;
             negotiation.lender.lendAllToRoot();
             negotiation.offers.reportPieces();
@@ -74,15 +69,22 @@ final class Introductions {
         }
     }
 
-    private long allowedNanos() {
-        long vacantNanos = beganNanos - region.context.vacantSinceNanos.orElse(beganNanos);
-        return vacantNanos > FAILOVER_NANOS
-                ? LONGEST_NANOS
-                : Math.clamp(AFTER_FAILURE_NANOS - vacantNanos, 0, LONGEST_NANOS);
+    /** If the shard has had no leader for longer than a failover may take, haste cannot keep that promise any more. */
+    private void begin() {
+        Context context = region.context;
+        phase = Phase.LISTENING;
+        beganNanos = context.nowNanos;
+        long vacantNanos = beganNanos - context.vacantSinceNanos.orElse(beganNanos);
+        allowedNanos = FAILOVER_NANOS - (vacantNanos < FAILOVER_NANOS ? vacantNanos : 0);
+        context.timers.after(Math.ceilDiv(allowedNanos, 1 + COMMITS_TO_ANSWER), this::noteNews);
+        context.afterCommit(() -> {
+            commitNanos = context.nowNanos - beganNanos;
+            context.timers.after(Math.max(0, allowedNanos - (1 + COMMITS_TO_ANSWER) * commitNanos), this::noteNews);
+        });
     }
 
-    private boolean hasHeardAll(long ageNanos) {
-        return negotiation.tree.neighbours().stream().allMatch(neighbour -> isPlaced(neighbour, ageNanos))
+    private boolean hasHeardAll() {
+        return negotiation.tree.neighbours().stream().allMatch(this::isPlaced)
                 && negotiation.subtree.pieces().stream()
                         .filter(piece -> !piece.isOwn())
                         .flatMap(piece -> piece.ends.stream())
@@ -90,11 +92,10 @@ final class Introductions {
     }
 
     /** Whether it is known to be above this fragment, below it, or down. */
-    private boolean isPlaced(int neighbour, long ageNanos) {
+    private boolean isPlaced(int neighbour) {
         return negotiation.path().contains(neighbour)
                 || negotiation.piece(neighbour) != null
-                || (ageNanos >= SILENCE_NANOS
-                        && !region.context.links.isUp(region.part.whereabouts.shardOf(neighbour)));
+                || region.context.links.isSilent(region.part.whereabouts.shardOf(neighbour));
     }
 
     /** Its fragment is asking what became of an earlier leader's round, and will offer it again if that came to nothing. */

@@ -1,11 +1,9 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
@@ -64,6 +62,8 @@ public final class Negotiation {
 
     void noteNewPath() {
         lender.noteNewPath();
+        // A round that blocks the other end of a buffer may have gone out of reach.
+        region.own.ends.stream().filter(end -> end.reasons > 0).forEach(LiveEnd::holdsChanged);
         region.schedule();
     }
 
@@ -115,7 +115,8 @@ public final class Negotiation {
     /** See {@link Region#awaitsVerdict}. */
     public boolean awaitsVerdict(Lane lane) {
         boolean waits = view != null && !view.waits.isIdle();
-        if (tree.neighbours().isEmpty() && !waits && !region.awaitsDisk()) {
+        boolean attempts = view != null && view.attempts.areUnderWay();
+        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.awaitsDisk()) {
             return false;
         }
         if (waits) {
@@ -125,26 +126,6 @@ public final class Negotiation {
         offers.report(lane);
         closings.add(lane);
         return true;
-    }
-
-    public boolean awaitsBuffer(LiveEnd port) {
-        if (view == null) {
-            return false;
-        }
-        Patience patience = new Allowance(region.context).renew(view);
-        try {
-            for (LiveEnd end : region.own.ends) {
-                if (end.isBlockedBriefly()
-                        && end.free > 0
-                        && view.automaton.lacksOnly(port.viewIndex, end.viewIndex, patience)) {
-                    ((OwnEnd) end).needRefused();
-                    return true;
-                }
-            }
-            return false;
-        } catch (Patience.RanOut _) {
-            return false;
-        }
     }
 
     public boolean isSearching() {

@@ -17,7 +17,8 @@ class Outlook implements Ends {
     /** Whether no fault or limit keeps the end from all steps. */
     static boolean isInService(LiveEnd end) {
         Chain owner = end.knownOwner();
-        return !end.isOutOfService() && (owner == null || end.region.reaches(owner.shard()));
+        return (!end.isOutOfService() || end.isBlockedBriefly())
+                && (owner == null || end.region.reaches(owner.shard()));
     }
 
     @Override

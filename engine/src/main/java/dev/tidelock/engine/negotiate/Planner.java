@@ -146,11 +146,17 @@ final class Planner {
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
         boolean onCredit = false;
+        boolean mayRelyOnAbsence = step.reasons() > 0;
         for (int index = 0; index < step.size(); index++) {
             LiveEnd end = view.end(step.involved(index));
             involved.add(end.piece);
             onCredit |= end.isOverbooked();
             latestHolder = end.isHeld() ? Math.max(latestHolder, end.lastRound) : latestHolder;
+            mayRelyOnAbsence |= end.definition.lossy();
+        }
+        for (int use = 0; use < step.uses(); use++) {
+            latestHolder =
+                    Math.max(latestHolder, coordinator.earliestRoundAt(view.end(step.end(use)), mayRelyOnAbsence));
         }
         return coordinator.roundFor(involved, latestHolder, onCredit);
     }

@@ -78,14 +78,14 @@ final class View implements Ends {
     /** Whether a step that is planned now may use the end or rely on it. */
     boolean holds(LiveEnd end) {
         Chain owner = end.knownOwner();
-        return end.custody == Custody.HERE && (owner == null || owner.equals(self));
+        return end.custody == Custody.HERE && (owner == null || owner.equals(self)) && !end.isBlockedBriefly();
     }
 
     /** Whether it is held here, or would be soon after an ask. */
     private boolean isWithinReach(LiveEnd end) {
         Chain owner = end.knownOwner();
         return end.custody != Custody.ABOVE
-                && !end.isBlocked()
+                && (!end.isBlocked() || end.isBlockedBriefly())
                 && (owner == null || owner.equals(self) || (!end.piece.isOwn() && negotiation.isBelow(owner.shard())));
     }
 

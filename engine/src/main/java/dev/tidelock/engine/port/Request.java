@@ -15,8 +15,6 @@ final class Request {
     /** Why it has expired. */
     enum Expiry {
         CANCELLED,
-        /** Its timeout was 0. */
-        AT_ONCE,
         WAITED
     }
 

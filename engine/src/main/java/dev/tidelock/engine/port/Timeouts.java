@@ -25,9 +25,6 @@ final class Timeouts {
     /** How much of that it may wait for its region to get the time to look at it. */
     private static final long LOOK_NANOS = GRACE_NANOS / 3;
 
-    /** How much of it a request may wait for a buffer on whose other end rounds rely. */
-    private static final long BUFFER_NANOS = 2 * LOOK_NANOS;
-
     /** Restored takes that share their request and their timer. */
     private record Run(long timeoutNanos, Timers.Timer timer) {}
 
@@ -57,10 +54,7 @@ final class Timeouts {
     /** Only the last asker's timeout refuses a request. An earlier asker hears of that only if it follows soon. */
     private void timeOut(PortSession session, Request request) {
         if (request.sessions().isEmpty() || request.sessions().getLast() == session) {
-            expire(
-                    session,
-                    request,
-                    request.timeoutNanos(session) == 0 ? Request.Expiry.AT_ONCE : Request.Expiry.WAITED);
+            expire(session, request, Request.Expiry.WAITED);
         } else {
             Runnable leave = () -> giveUp(session, request, "it has been repeated, and waits on there");
             request.keep(session, 0, context.timers.after(GRACE_NANOS, leave));
@@ -206,10 +200,7 @@ final class Timeouts {
             if (!dismissed && awaitsVerdict(first)) {
                 return;
             }
-            boolean awaitsBuffer = first.expiry == Request.Expiry.WAITED
-                    && overdueNanos < BUFFER_NANOS
-                    && lane.port.region.awaitsBuffer(lane.port);
-            if (awaitsBuffer || (behind && !dismissed && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
+            if ((behind && !dismissed && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
             }

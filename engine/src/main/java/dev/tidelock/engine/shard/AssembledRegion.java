@@ -85,11 +85,6 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
-    public boolean awaitsBuffer(LiveEnd port) {
-        return negotiation.awaitsBuffer(port);
-    }
-
-    @Override
     protected boolean isSearching() {
         return negotiation.isSearching();
     }

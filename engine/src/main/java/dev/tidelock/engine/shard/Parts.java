@@ -130,8 +130,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void linkDown(int peer) {
         context.count(Counter.LINKS_LOST);
-        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::lose));
+        linkStaysDown(peer);
         moves.linkChanged(peer);
+    }
+
+    @Override
+    public void linkStaysDown(int peer) {
+        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::lose));
     }
 
     /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */

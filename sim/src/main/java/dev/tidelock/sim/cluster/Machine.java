@@ -65,6 +65,7 @@ final class Machine implements Host {
 
     @Override
     public boolean suspects(int shard) {
-        return simulatedNanos.getAsLong() - heardNanos.getOrDefault(shard, 0L) > PATIENCE_NANOS;
+        Long lastNanos = heardNanos.get(shard);
+        return lastNanos == null || simulatedNanos.getAsLong() - lastNanos > PATIENCE_NANOS;
     }
 }

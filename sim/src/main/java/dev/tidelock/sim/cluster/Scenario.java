@@ -138,7 +138,9 @@ record Scenario(Connector connector, Plan plan) {
         while (true) {
             Connector connector = RandomConnectors.generate(random.nextLong());
             Plan plan = placeAtRandom(connector, 1, random);
-            if (plan.parts().stream().flatMap(part -> part.fragments().stream()).anyMatch(fragment -> !fragment.cuts().isEmpty())) {
+            if (plan.parts().stream()
+                    .flatMap(part -> part.fragments().stream())
+                    .anyMatch(fragment -> !fragment.cuts().isEmpty())) {
                 return new Scenario(connector, plan);
             }
         }

@@ -61,13 +61,19 @@ public final class Simulation {
     static Summary runWithRestores(long seed, boolean holds) {
         return run(
                 seed,
-                Pace.ERRATIC, Scenario::draw, simulation -> simulation.runWithFaults(
+                Pace.ERRATIC,
+                Scenario::draw,
+                simulation -> simulation.runWithFaults(
                         new Restorer(simulation.world, simulation.random.split(), holds)::stop));
     }
 
     /** A run under steady load that holds each step to the {@link WaitBound}. The seed scales its delays by 1, 10 or 100. */
     public static Summary runTimed(long seed) {
-        return run(seed, new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true), random -> Scenario.drawContested(random).withPatience(0), Simulation::runWithinBound);
+        return run(
+                seed,
+                new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true),
+                random -> Scenario.drawContested(random).withPatience(0),
+                Simulation::runWithinBound);
     }
 
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
@@ -75,7 +81,8 @@ public final class Simulation {
         return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
     }
 
-    private static Summary run(long seed, Pace pace, Function<SplittableRandom, Scenario> draw, Function<Simulation, Summary> course) {
+    private static Summary run(
+            long seed, Pace pace, Function<SplittableRandom, Scenario> draw, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = draw.apply(random.split());
         try {

@@ -87,24 +87,29 @@ class DistanceTest {
         assertThat(alarm.completions()).isEqualTo(5);
     }
 
-    @Test
-    void aBufferOnWhichARoundInDoubtReliesKeepsNoPutFromAnotherReader() {
+    /** With the idle writer beside the reader, that shard decides the rounds, which so stay in doubt. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "1, 1"})
+    void aBufferOnWhichARoundInDoubtReliesKeepsNoPutFromAnotherReader(int idleShard, int spareItems) {
         Lockstep cluster = new Lockstep("""
-                (alarm, low, spare, out) {
+                (alarm, low, idle, spare, out) {
                   xrouter(alarm, kept, spare) fifo<10>(kept, high) prioritymerger(high, low, merged) sync(merged, out)
-                }""", "out=1 high=2 low=2 merged=2 alarm=0 kept=0 spare=0");
+                  sync(idle, out)
+                }""", "out=1 high=2 low=2 merged=2 alarm=0 kept=0 spare=0 idle=" + idleShard);
         Runnable traffic = traffic(cluster, "low", "out");
         Service spare = cluster.open("spare");
+        Service alarm = cluster.open("alarm");
         cluster.spread(20);
         cluster.run(1000, traffic);
         cluster.hostOf("out").paused = true;
         cluster.run(50);
 
         spare.take();
-        cluster.open("alarm").put(item(1));
+        alarm.put(item(1));
         cluster.run(1000);
 
-        assertThat(spare.taken).containsExactly(item(1));
+        assertThat(alarm.completions()).isOne();
+        assertThat(spare.taken).hasSize(spareItems);
     }
 
     @ParameterizedTest

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ends go to the fragment that needs them, and stay at home otherwise. */
 class LoansTest {
@@ -28,19 +27,17 @@ class LoansTest {
             }""";
 
     @ParameterizedTest
-    @CsvSource({"1, 4, 10, 12", "8, 4, 10, 12", "64, 4, 10, 12", "1, 0, 0, 0", "1, 40, 60, 80", "64, 40, 40, 40"})
+    @CsvSource({
+        "1, 4, 10, 12",
+        "8, 4, 10, 12",
+        "64, 4, 10, 12",
+        "1, 0, 0, 0",
+        "1, 40, 60, 80",
+        "64, 40, 40, 40",
+        "1, 2, 80, 80",
+        "8, 2, 80, 80"
+    })
     void equalPartiesOfARingGetEqualTurns(int window, int firstMillis, int secondMillis, int thirdMillis) {
-        checkTurns(0.7, window, firstMillis, secondMillis, thirdMillis);
-    }
-
-    /** Its next request is the oldest again before the far one is heard of. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 8})
-    void aMuchNearerStepGetsOneTurnAfterEachOfTheOthers(int window) {
-        checkTurns(0.45, window, 2, 80, 80);
-    }
-
-    private static void checkTurns(double leastShare, int window, int firstMillis, int secondMillis, int thirdMillis) {
         for (List<Integer> shards : Collections2.permutations(List.of(0, 1, 2))) {
             Lockstep cluster =
                     new Lockstep(RING, "a=%1$d p=%1$d b=%2$d q=%2$d c=%3$d r=%3$d".formatted(shards.toArray()));
@@ -56,7 +53,7 @@ class LoansTest {
                     writers.stream().limit(3).map(Service::completions).toList();
             assertThat((double) Collections.min(turns))
                     .as("%s on %s", turns, shards)
-                    .isGreaterThan(Math.max(3, leastShare * Collections.max(turns)));
+                    .isGreaterThan(Math.max(3, 0.7 * Collections.max(turns)));
         }
     }
 

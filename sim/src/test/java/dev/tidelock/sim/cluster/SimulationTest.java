@@ -52,6 +52,7 @@ class SimulationTest {
     void aSeedReplaysExactly() {
         LongStream.range(FIRST, FIRST + 100)
                 .parallel()
-                .forEach(seed -> assertThat(Simulation.run(seed)).as("seed %d", seed).isEqualTo(Simulation.run(seed)));
+                .forEach(seed ->
+                        assertThat(Simulation.run(seed)).as("seed %d", seed).isEqualTo(Simulation.run(seed)));
     }
 }
