@@ -118,11 +118,12 @@ class GenerationsTest {
         assertThat(open(new Opening(Kind.STREAM, resumes, own, NEW, 0)).state).isEqualTo("open");
     }
 
-    @Test
-    void anErasedNameStartsAnewOnlyByAResume() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {StoredGenerations.TOMBSTONES - 1, 8 * StoredGenerations.TOMBSTONES})
+    void anErasedNameStartsAnewOnlyByAResume(int erasedSince) throws IOException {
         assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("completed");
         call(FIRST_GENERATION).session.forget();
-        eraseOthers(StoredGenerations.TOMBSTONES - 1);
+        eraseOthers(erasedSince);
         restart();
 
         assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("FORGOTTEN");
@@ -205,7 +206,9 @@ class GenerationsTest {
         eraseOthers(StoredGenerations.TOMBSTONES);
 
         assertThat(open(writer(writer.generation)).state).isEqualTo("FORGOTTEN");
-        assertThat(singlePut(FIRST_GENERATION, 1)).as("the name starts anew").isEqualTo("completed");
+        Client successor = open(writer(ANY_GENERATION));
+        successor.put(1);
+        assertThat(successor.state).as("the name starts anew").isEqualTo("completed");
         assertThat(open(writer(writer.generation)).state).isEqualTo("FORGOTTEN");
     }
 
@@ -280,10 +283,27 @@ class GenerationsTest {
         eraseOthers(1000);
         var snapshot = new ByteArrayOutputStream();
         state.snapshot().writeTo(snapshot);
-        assertThat(snapshot.size()).isLessThan(2000);
+        assertThat(snapshot.size()).as("one page, and 64 tombstones").isLessThan(4096 + 2000);
 
         failOver();
+        assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("FORGOTTEN");
         assertThat(singlePut(OLD, 1)).isEqualTo("FORGOTTEN");
+    }
+
+    @Test
+    void aLateOpeningStaysOutOfANameThatHasLostItsTombstoneTwice() {
+        call(FIRST_GENERATION).session.forget();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+        Client first = open(new Opening(Kind.STREAM, false, ANY_GENERATION, FIRST_GENERATION, 0));
+        assertThat(first.state).isEqualTo("FORGOTTEN");
+        var following = new Opening(Kind.STREAM, false, ANY_GENERATION, first.generation, 0);
+        Client second = open(following);
+        assertThat(second.state).isEqualTo("open");
+
+        second.session.forget();
+        eraseOthers(StoredGenerations.TOMBSTONES);
+
+        assertThat(open(following).state).isEqualTo("FORGOTTEN");
     }
 
     @Test

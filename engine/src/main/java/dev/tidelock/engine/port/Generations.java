@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import com.google.protobuf.ByteString;
 import static dev.tidelock.engine.Opening.ANY_GENERATION;
 import static dev.tidelock.engine.Opening.FIRST_GENERATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -21,13 +22,14 @@ import dev.tidelock.model.Operation;
  * been neither resumed nor erased. A tombstone keeps the generation of a name that has no ledger, and another keeps each
  * that was replaced, so that it cannot begin again.
  *
- * <p>Tombstones are limited, so no generation that a client holds may rest on one. A resume or a stream <i>pins</i> the
+ * <p>When a name's tombstone is dropped, the port still knows that the name is not pristine, and the next opening draws a
+ * generation for it. So no generation that a client holds may rest on a tombstone. A resume or a stream <i>pins</i> the
  * ledger, which then stays though nothing is settled. Whoever shows a generation for an unknown name has thus been ended.
  * Sessions may share a name, so pins are counted: a session's first stream adds one, which it takes out if it leaves.
  */
 final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
-    private static final int ASSURED_TOMBSTONES = 16;
+    private static final int ASSURED_TOMBSTONES = 64;
 
     private final PortEnd port;
     private final Context context;
@@ -37,10 +39,10 @@ final class Generations {
         this.port = port;
         this.context = port.region.context;
         this.stored = port.store.generations();
-        port.region.part.account.countTombstones(stored.tombstones());
+        port.region.part.account.countTombstones(stored.weight());
     }
 
-    /** Whether the session may open, given the generation {@linkplain #of(String) of} its name. If not, it has been ended. */
+    /** Whether the session may open, given the generation {@linkplain #atOpening of} its name. If not, it has been ended. */
     boolean admit(PortSession session, String client, long current, Opening opening) {
         if (opening.resume() ? wasReplaced(client, opening.generation()) : !continues(opening, current)) {
             dismiss(session, current);
@@ -108,7 +110,7 @@ final class Generations {
             return true;
         }
         boolean pinning = pins(opening, current);
-        // A generation of its own tells this use of the name from one after an erasure whose tombstone has gone.
+        // A generation of its own ends with its ledger, whatever else the port remembers of the name.
         long joined = pinning && current == FIRST_GENERATION ? -(unique() | 1) : current;
         long pins = stored.pins(lane.id);
         boolean uncounted = shown == ANY_GENERATION || pins == 0;
@@ -130,6 +132,15 @@ final class Generations {
         if (!isPristine(of(lane))) {
             bury(key(lane.ledger.client(), ANY_GENERATION), of(lane));
         }
+    }
+
+    /** The generation that an opening meets. A name that has lost its tombstone gets a new one, which no late request can show. */
+    long atOpening(String client) {
+        long key = key(client, ANY_GENERATION);
+        if (port.existingLane(client) == null && stored.tombstone(key) == null && stored.former().mayContain(key)) {
+            bury(key, -unique());
+        }
+        return of(client);
     }
 
     /** To be asked before the name is given a lane. */
@@ -160,15 +171,20 @@ final class Generations {
 
     private void bury(long key, long generation) {
         LivePart part = port.region.part;
-        int before = stored.tombstones();
-        if (before >= ASSURED_TOMBSTONES
-                && before < StoredGenerations.TOMBSTONES
-                && !part.budget.hasRoomForTombstone()
-                && stored.tombstone(key) == null) {
-            part.write(new Effect.Tombstone(port.store.index(), 0, StoredGenerations.PUSH_OUT));
+        int end = port.store.index();
+        long before = stored.weight();
+        if (part.budget.hasRoomForTombstone()) {
+            stored.former()
+                    .pageWantedFor(key)
+                    .ifPresent(number -> part.write(new Effect.NamesPage(end, number, 0, ByteString.EMPTY)));
+        } else {
+            // Two go for the one that comes, which makes room for pages.
+            for (int dropped = 0; dropped < 2 && stored.tombstones() >= ASSURED_TOMBSTONES; dropped++) {
+                part.write(new Effect.Tombstone(end, 0, StoredGenerations.PUSH_OUT));
+            }
         }
-        part.write(new Effect.Tombstone(port.store.index(), key, generation));
-        part.account.countTombstones(stored.tombstones() - before);
+        part.write(new Effect.Tombstone(end, key, generation));
+        part.account.countTombstones(stored.weight() - before);
     }
 
     /** An even number. */

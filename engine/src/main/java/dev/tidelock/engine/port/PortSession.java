@@ -69,7 +69,7 @@ public final class PortSession implements Session {
     }
 
     public void open(PortEnd port, String client, Opening opening) {
-        long current = port.generations.of(client);
+        long current = port.generations.atOpening(client);
         ClientLane existing = port.existingLane(client);
         if (existing != null && opening.kind() == Opening.Kind.OPERATION && !Generations.continues(opening, current)) {
             stale = new StaleRequest(this, existing);

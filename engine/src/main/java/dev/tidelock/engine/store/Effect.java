@@ -80,6 +80,9 @@ public sealed interface Effect {
     /** Remembers a generation for which no ledger stands. {@code key} is a hash, and only the latest keys are kept. */
     record Tombstone(int end, long key, long generation) implements Effect {}
 
+    /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. */
+    record NamesPage(int end, long number, long keys, ByteString bits) implements Effect {}
+
     record Done(int end, int lane, long seq) implements Effect {}
 
     /** Saves a client's requests from {@code firstSeq} to {@code lastSeq}, in place of any that were saved there. */

@@ -169,7 +169,7 @@ public final class EndStore {
             ledger.savedPlace().ifPresent(out);
         }
         if (generations != null) {
-            generations.describe(out);
+            generations.describe(index, out);
         }
     }
 

@@ -156,6 +156,10 @@ public final class RecordWriter {
                 }
             }
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
+            case Effect.NamesPage page -> {
+                numbers(Format.NAMES_PAGE, page.end(), page.number(), page.keys());
+                bytes.writeBytes(page.bits());
+            }
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());
             case Effect.ReserveSteps reserve -> numbers(Format.RESERVE_STEPS, reserve.limit());
             case Effect.SkipTerms skip -> numbers(Format.SKIP_TERMS, skip.count());

@@ -7,16 +7,20 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The generations of one port's clients: of each that has a ledger, and the latest tombstones. */
+/** The generations of one port's clients: of each that has a ledger, the latest tombstones, and the names of all earlier ones. */
 public final class StoredGenerations {
     /** Each copy drops the oldest by itself. A later release may raise this, since a tombstone that lasts longer stays true. */
-    public static final int TOMBSTONES = 65_536;
+    public static final int TOMBSTONES = 1024;
+
+    /** How many tombstones take the memory of one page of names. */
+    private static final int TOMBSTONES_PER_PAGE = 40;
 
     /** As the generation of a tombstone, it adds none, and pushes out the oldest. */
     public static final long PUSH_OUT = Opening.ANY_GENERATION;
 
     private final Map<Integer, Effect.Generation> byLane = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Tombstone> tombstones = new LinkedHashMap<>(0);
+    private final FormerNames former = new FormerNames();
 
     public long of(int lane) {
         Effect.Generation known = byLane.get(lane);
@@ -36,6 +40,15 @@ public final class StoredGenerations {
         return tombstones.size();
     }
 
+    public FormerNames former() {
+        return former;
+    }
+
+    /** The memory that its tombstones and former names take, counted in tombstones. */
+    public long weight() {
+        return tombstones.size() + (long) former.pages() * TOMBSTONES_PER_PAGE;
+    }
+
     boolean hasTombstones() {
         return !tombstones.isEmpty();
     }
@@ -53,11 +66,16 @@ public final class StoredGenerations {
             tombstones.putLast(tombstone.key(), tombstone);
         }
         if (tombstone.generation() == PUSH_OUT || tombstones.size() > TOMBSTONES) {
-            tombstones.pollFirstEntry();
+            var oldest = tombstones.pollFirstEntry();
+            // One with the first generation stands for a generation that was replaced, and not for a name.
+            if (oldest != null && oldest.getValue().generation() != Opening.FIRST_GENERATION) {
+                former.add(oldest.getKey());
+            }
         }
     }
 
-    void describe(Consumer<Effect> out) {
+    void describe(int end, Consumer<Effect> out) {
+        former.describe(end, out);
         byLane.values().forEach(out);
         tombstones.values().forEach(out);
     }

@@ -73,6 +73,7 @@ final class Samples {
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
                 new Effect.Time(9_000_000_000L),
                 new Effect.Credit(PUSH, 9, 2, -1),
+                new Effect.NamesPage(OUT, 1, 2, ByteString.copyFrom(new byte[] {5, -1})),
                 new Effect.Revision(SHARD, 3),
                 new Effect.Revision(5, 70),
                 new Effect.SaveAt(List.of("in", "out")),

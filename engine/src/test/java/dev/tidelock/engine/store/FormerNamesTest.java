@@ -1,0 +1,39 @@
+package dev.tidelock.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormerNamesTest {
+    private static final int KEYS = 50_000;
+
+    /** The keys need 63 pages. */
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "31, 50", "1, 50000"})
+    void aCopyMissesNoKeyHoweverFewPagesItMayHave(int mostPages, int mostClaimedWrongly) {
+        var names = new FormerNames();
+        keys(1).forEach(key -> {
+            if (names.pages() < mostPages) {
+                names.pageWantedFor(key)
+                        .ifPresent(number -> names.set(new Effect.NamesPage(0, number, 0, ByteString.EMPTY)));
+            }
+            names.add(key);
+        });
+        var writer = new RecordWriter();
+        names.describe(0, writer::write);
+        var copy = new FormerNames();
+        RecordReader.read(writer.finish(), page -> copy.set((Effect.NamesPage) page));
+
+        assertThat(copy.pages()).isLessThanOrEqualTo(127);
+        assertThat(keys(1).filter(copy::mayContain).count()).isEqualTo(KEYS);
+        assertThat(keys(2).filter(copy::mayContain).count()).isLessThanOrEqualTo(mostClaimedWrongly);
+    }
+
+    private static LongStream keys(int seed) {
+        return new SplittableRandom(seed).longs(KEYS);
+    }
+}
