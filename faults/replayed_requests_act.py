@@ -144,7 +144,9 @@ class Scene:
             unsent = [(kind, other | {"ifVersion": version, "id": f"{random.random()}"}) for kind, other in changes]
             self.stale_changes += [(method, sent), *unsent]
             time.sleep(0.5)
-            found = self.insist("describe", {"connector": "side"}).body.get("connector", {})
+            while (described := self.insist("describe", {"connector": "side"}).body).get("unconfirmed"):
+                time.sleep(0.05)
+            found = described.get("connector", {})
             self.expect(found == shape, f"after its {method}, the operator found another connector")
 
     def replay_changes(self) -> None:

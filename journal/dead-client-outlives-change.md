@@ -14,6 +14,6 @@ A forwarder holds an HTTP client's connection throughout, and withdraws by ticke
 | Pass it on, but offer it only once it is repeated | Younger requests pass it meanwhile all the same, so it adds a state for what `waited_ms` does already. |
 | Also hold younger requests until then | A dead client would stop the port until a timer ran out. |
 
-**Left.** As in 0.3.0, a younger request can be served before a redirected stream has repeated its older one. The README lists that.
+**Left.** As in 0.3.0, a younger request can be served before a redirected stream has repeated its older one. [Since fixed](change-awaits-streams.md).
 
 **Tests.** `ChangeTest.aClosedStreamsTakeAtAPlainPortGetsNoItem` and `norDoesItsPutFire` failed at the three stages from the freeze on. `SavedOrderTest` has the order for both kinds of client.

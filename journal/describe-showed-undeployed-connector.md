@@ -10,4 +10,7 @@ The failed run kept no server logs, so this is its likely cause, and not a prove
 **Test.** `CatalogFaultTest.aServerThatReachesNobodyDoesNotDescribeFromMemory`.
 
 **Undone.** With that 503 the console could not draw a connector whose shards are down, which is when an operator needs it. The fix and its unit test are taken
-back, and the case is open. The reply should say instead that it is unconfirmed.
+back.
+
+**Final fix.** `describe`, `status`, `inspect` and `why` always answer, and say `unconfirmed` unless the catalog's leader has shown within a second that it still has a majority. Its mere
+answer would be cheaper, but a deposed leader gives that too. The script checks all four and the commands, and the console's `failures.test.js` the page.

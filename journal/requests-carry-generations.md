@@ -41,6 +41,10 @@ A restarted client knows no generation, so its `resume` cannot be made to carry 
 For a plain HTTP `resume`, the server takes both steps. It takes the second only while the client is connected, and not just after it stood still. That is a courtesy
 (`late_resume_ends_session`, `forwarded_resume_ends_session`). Opening a name again costs a round trip more, in place of the pauses.
 
+No design stops a plain `resume` that the network held. In one run a client sends it, gives up, resumes again and lives on, and then the first arrives. In another, the second one's client has died and its
+replacement sends the same bytes. The servers see the same in both, and in the second they must end the old generation before they answer, or `nextSeq` would not be final. Only a second message from the
+client tells the runs apart. The libraries and commands send one, and an HTTP client can. Requiring it would make every plain `resume` of a used name fail.
+
 ## Tombstones
 
 Watermarks gave unknown names a generation that could be dated, and went with the dates. Two things had leaned on them:
@@ -48,7 +52,7 @@ Watermarks gave unknown names a generation that could be dated, and went with th
 - An HTTP `resume` of an unused name lived only in a tombstone. Its client would now get 412 once that was pushed out, so every resume pins its ledger.
 - A writer that never resumed could not rejoin a name that had begun anew. Its first stream now draws a generation of its own, which plain requests match too.
 
-A plain request can still outlive its name's tombstone, also at a paused server, where 0.3.0 caught it by its age. So a port keeps 65,536 tombstones in place of 1,024.
+A plain request can still outlive its name's tombstone, also at a paused server, where 0.3.0 caught it by its age. So a port kept 65,536 tombstones in place of 1,024, until [erased names were kept for good](erased-names.md).
 
 ## Old libraries
 

@@ -7,5 +7,7 @@
 - **Failed attempt, for writers.** Any other stream with `reconnects` was taken for a writer. The old writer got its outcome, but `take --seq` at the turned port then failed under every name.
   A reader that keeps its outcomes sends the same `open` as a writer that comes back. Asking the shard that keeps the old port's outcomes would spare other names, at the price of
   a call that only old programs need. For the writer's own name no answer suits both.
-- **What is left.** Old writers, and old readers that keep their outcomes.
-- **Tests.** `ClosedPortsTest.aReaderThatSaysOnlyThatItAcceptsFeedsGetsItsItemAtATurnedPort`, and `soDoesAWriterThatSaysNothingGetItsOutcome`, which is expected to fail.
+- **Fix, for the rest.** At a port that has changed direction, an opening that may be such a reconnect gets an error that names the release needed, and says that its outcomes are unknown.
+  That also turns away 0.3.0's sessions that do not resume, at those ports only. Elsewhere a 0.2.0 reconnect gives itself away if its first request is a repeat, and is refused then.
+  An idle one has the bytes of a new session, and can do only what that could.
+- **Tests.** `ClosedPortsTest.aReaderThatSaysOnlyThatItAcceptsFeedsGetsItsItemAtATurnedPort`, and `aLibraryThatSaysNoDirectionIsToldWhichReleaseItNeeds`; `PortStreamTest`.

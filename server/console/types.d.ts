@@ -8,6 +8,7 @@ interface Status {
   catalog: ShardStatus;
   shards: ShardStatus[];
   connectors: ConnectorStatus[];
+  unconfirmed: boolean;
 }
 
 interface ServerStatus {
@@ -77,6 +78,7 @@ interface Description {
   connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
   nodes: { name: string; region: number; shard: number; server: string | null }[];
   ends: End[];
+  unconfirmed?: boolean;
   unreachable: string[];
 }
 

@@ -48,6 +48,8 @@ export class Session implements Listener {
   #behind = false;
   #hasTimeouts = false;
   #cancelWanted = false;
+  /** A new stream gets a request even if it is empty, since a change waits for that. */
+  #checkInDue = false;
   #forgetSent = false;
   #closedUnopened = false;
   #leaveSent = false;
@@ -181,6 +183,7 @@ export class Session implements Listener {
     this.#done.sendAgain();
     this.#backOffUntil = 0;
     this.#cancelWanted = this.#forgetSent = false;
+    this.#checkInDue = true;
     this.#flushSoon();
   }
 
@@ -292,7 +295,8 @@ export class Session implements Listener {
       return { leave: true, ping: true };
     }
     const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;
-    if (!(sendOperations || this.#cancelWanted || this.#done.isUnsent())) return undefined;
+    if (!(sendOperations || this.#checkInDue || this.#cancelWanted || this.#done.isUnsent())) return undefined;
+    this.#checkInDue = false;
     const request: Request = {};
     this.#done.addTo(request, !this.#isOpen);
     if (this.#cancelWanted) {

@@ -70,6 +70,8 @@ describe("the console while servers fail", { timeout: 600_000 }, () => {
     await visit(browser, `${cluster.url}/#connector=queue&port=in`, async (page) => {
       await page.getByText("Clients not known").waitFor();
       await page.locator(".problem", { hasText: "No answer from shard" }).waitFor();
+      await page.locator(".problem", { hasText: "Unconfirmed: the connector may have been changed" }).waitFor();
+      await page.getByRole("alert").getByText("Its list of connectors is unconfirmed").waitFor();
       await page.locator(".ports button", { hasText: "no answer" }).first().waitFor();
       await page.locator(".buffers button", { hasText: "? of 4" }).click();
       await page.getByText("Number of items not known").waitFor();

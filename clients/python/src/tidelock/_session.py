@@ -75,6 +75,8 @@ class Session:
         self._ticks = self._back_off_ticks = self._back_off_until = 0
         self._pacer = Pacer()
         self._flush_due = self._cancel_wanted = self._forget_sent = False
+        # A new stream gets a request even if it is empty, since a change waits for that.
+        self._check_in_due = False
         self._closed_unopened = self._leave_sent = self._leave_answered = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not (puts or options.keep_outcomes)
@@ -229,6 +231,7 @@ class Session:
             self._done.send_again()
             self._back_off_until = 0
             self._cancel_wanted = self._forget_sent = False
+            self._check_in_due = True
         self._link.wake()
         self.opened.set()
 
@@ -264,8 +267,9 @@ class Session:
                 self._leave_sent = True
                 return wire.Request(leave=True, ping=True)
             send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until
-            if not (send_operations or self._cancel_wanted or self._done.is_unsent()):
+            if not (send_operations or self._check_in_due or self._cancel_wanted or self._done.is_unsent()):
                 return None
+            self._check_in_due = False
             request = wire.Request()
             self._done.add_to(request, not self.is_open())
             if self._cancel_wanted:

@@ -95,7 +95,10 @@ export class ConnectorView {
     const activity = activityOf(description, this.latest?.activity, (atMs - (this.latest?.atMs ?? 0)) / 1000);
     this.latest = { description, activity, atMs };
     const silent = description.unreachable.join("; ");
-    this.problem.textContent = silent && `No answer from ${silent}. What is there is not known.`;
+    this.problem.textContent = [
+      ...(silent ? [`No answer from ${silent}. What is there is not known.`] : []),
+      ...(description.unconfirmed ? ["Unconfirmed: the connector may have been changed or undeployed."] : []),
+    ].join(" ");
     if (shape !== this.shape) {
       this.shape = shape;
       this.fold(foldable(description));

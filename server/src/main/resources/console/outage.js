@@ -46,13 +46,16 @@ export class Outage {
   render() {
     const { status, at } = this.latest ?? {};
     const cutOff = status !== undefined && isCutOff(status);
-    this.banner.hidden = !this.old && !cutOff;
+    this.banner.hidden = !this.old && !cutOff && !status?.unconfirmed;
     const [headline, detail] = this.old
       ? [
           this.silent ? `${this.headline}.` : "The server answers again.",
           at ? `What you see is old: it is from ${at.toLocaleTimeString("en-GB")}.` : "",
         ]
-      : [`Server ${status?.answeredBy} cannot reach the others.`, "They may be down, or running without it."];
+      : [
+          `Server ${status?.answeredBy} cannot reach the ${cutOff ? "others" : "catalog"}.`,
+          `${cutOff ? "They may be down, or running without it. " : ""}Its list of connectors is unconfirmed.`,
+        ];
     const others = (status?.servers ?? [])
       .filter((server) => server.id !== status?.answeredBy && /^https?:\/\//.test(server.http))
       .sort((left, right) => Number(right.up) - Number(left.up) || byName(left.id, right.id));

@@ -70,6 +70,8 @@ final class Session implements Link.Listener {
     private boolean hasTimeouts;
     private boolean cancelWanted;
     private boolean forgetSent;
+    /** A new stream gets a request even if it is empty, since a change waits for that. */
+    private boolean checkInDue;
     /** Whether it was closed before any caller had it. */
     private boolean calledOff;
 
@@ -285,6 +287,7 @@ final class Session implements Link.Listener {
             backOffUntilTick = 0;
             cancelWanted = false;
             forgetSent = false;
+            checkInDue = true;
             flushIn(0);
         }
         if (isOpen()) {
@@ -431,9 +434,12 @@ final class Session implements Link.Listener {
         }
         boolean sendOperations = ticks >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = !isOpen() && mayForget();
-        if (forgetSent || !(sendOperations || cancelWanted || forget || done.isUnsent()) || !link.isWritable()) {
+        if (forgetSent
+                || !(sendOperations || checkInDue || cancelWanted || forget || done.isUnsent())
+                || !link.isWritable()) {
             return null;
         }
+        checkInDue = false;
         Request.Builder request = Request.newBuilder();
         if (forget) {
             forgetSent = true;

@@ -38,6 +38,12 @@ public interface Admin {
     boolean saveRequestsAt(long deployment, Set<String> ports);
 
     /**
+     * For each of the part's ports, the clients whose streams have {@linkplain Session#checkIn checked in}. A frozen part gives
+     * those that it sent away while they had a request, or from a port that saves requests.
+     */
+    Map<String, Set<String>> streams(long deployment);
+
+    /**
      * Stops a running part from firing. Its ports go on saving requests and withdrawals, but settle nothing once the rounds in flight
      * have finished. So a request whose timeout passes is withdrawn, and is answered as unknown.
      */

@@ -52,6 +52,9 @@ public interface Session {
      */
     void unpin();
 
+    /** This is a stream, and its client has sent the first of the requests that it had when it opened, or has said that it had none. */
+    default void checkIn() {}
+
     /** The client has closed its connection. Its operations are withdrawn, and the caller hears nothing more. */
     void close();
 

@@ -1,7 +1,6 @@
 package dev.tidelock.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Open;
@@ -107,14 +106,12 @@ class ClosedPortsTest {
         }
     }
 
-    /** Expected to fail, as docs/limits.md says: when it is no longer skipped, assert it. */
     @Test
-    void soDoesAWriterThatSaysNothingGetItsOutcome() throws InterruptedException {
+    void aLibraryThatSaysNoDirectionIsToldWhichReleaseItNeeds() throws InterruptedException {
         turnBothPortsAfterAnItem("mute");
 
         try (var stream = reconnect("mute/in", "tester", false)) {
-            boolean putPort = stream.next().getOpened().getIsPutPort();
-            assumeThat(putPort).isTrue();
+            assertThat(stream.next().getError().getMessage()).contains("too old", "unknown", "release 0.4.0");
         }
     }
 

@@ -81,6 +81,20 @@ class PortStreamTest {
         assertThat(generationShownFor(7)).isNotEqualTo(atHome).isEqualTo(7 ^ shard.lastOpening.mask());
     }
 
+    @Test
+    void aLibraryThatRepeatsWithoutAGenerationIsToldWhichReleaseItNeeds() throws InterruptedException {
+        try (var stream = new RawStream(member.self().address(), opening().setReconnects(true), CallOptions.DEFAULT)) {
+            assertThat(shard.next()).startsWith("open");
+            var repeat = RawStream.takes(1, 1);
+            repeat.getTakesBuilder(0).setWaitedMs(400);
+
+            stream.send(repeat);
+
+            assertThat(stream.next().getError().getMessage()).contains("too old", "unknown", "release 0.3.0");
+            assertThat(shard.next()).isEqualTo("detach");
+        }
+    }
+
     private long generationShownFor(long generation) throws InterruptedException {
         try (var stream = new RawStream(member.self().address(), opening().setReconnects(true), CallOptions.DEFAULT)) {
             while (!shard.next().startsWith("open")) {

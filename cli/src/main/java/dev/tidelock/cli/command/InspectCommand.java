@@ -42,6 +42,7 @@ final class InspectCommand implements Callable<Integer> {
     public Integer call() {
         // Values come as text, and are printed as they stand: parsing one could change it.
         Inspect.Reply reply = cluster.call("inspect", new Inspect(connector, limit, true), Inspect.Reply.class);
+        Output.noteIfUnconfirmed(reply.unconfirmed());
         if (output.json) {
             Output.line(Output.oneLine(Json.write(reply).toStringUtf8()));
         } else {

@@ -28,6 +28,13 @@ final class Output {
         System.err.println(printable(text));
     }
 
+    static void noteIfUnconfirmed(boolean unconfirmed) {
+        if (unconfirmed) {
+            note("Unconfirmed: the catalog did not answer the server that was asked. Connectors may have been deployed,"
+                    + " changed or undeployed without its knowing. Ask another with --cluster.");
+        }
+    }
+
     /** Unless there are no items, prints a blank line and aligned columns. Headings are parted by commas. */
     static <T> void table(String headings, List<T> items, Function<T, Object[]> cells) {
         if (items.isEmpty()) {

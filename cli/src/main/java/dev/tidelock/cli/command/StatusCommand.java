@@ -48,6 +48,7 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Status.Reply status = cluster.call("status", new Status(connector), Status.Reply.class);
+        Output.noteIfUnconfirmed(status.unconfirmed());
         output.report(status, () -> print(status));
         return check && !(healthy(status) && problems(status).isEmpty()) ? Failure.REFUSED : 0;
     }

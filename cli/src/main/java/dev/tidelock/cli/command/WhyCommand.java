@@ -22,6 +22,7 @@ final class WhyCommand implements Runnable {
     @Override
     public void run() {
         Why.Reply reply = cluster.call("why", new Why(port), Why.Reply.class);
+        Output.noteIfUnconfirmed(reply.unconfirmed());
         output.report(reply, () -> Output.line(inWords(reply)));
     }
 

@@ -39,6 +39,8 @@ import dev.tidelock.cluster.shard.Leaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,10 +51,14 @@ public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
     private static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration CONFIRM_PATIENCE = Duration.ofSeconds(1);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
     private static final int MAX_ASKED_DIRECTLY = 64;
+
+    /** This server's view of the catalog, and whether it may be older than the question. */
+    private record Look(Catalog catalog, boolean unconfirmed) {}
 
     private final String self;
     private final CatalogView view;
@@ -172,18 +178,21 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Status.Reply status(Status request) {
-        Catalog catalog = quarantine
+        Look look = quarantine
                 .catalog()
-                .orElseGet(() -> request.connector() == null ? fresh() : sureOf(request.connector()));
+                .map(stored -> new Look(stored, true))
+                .orElseGet(() -> request.connector() == null ? look() : lookFor(request.connector()));
+        Catalog catalog = look.catalog();
         List<Deployment> deployments = request.connector() == null
                 ? catalog.deployments().stream()
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
-        return surveys.survey(catalog, () -> status(catalog, deployments, request.connector() != null));
+        return surveys.survey(catalog, () -> status(look, deployments, request.connector() != null));
     }
 
-    private Status.Reply status(Catalog catalog, List<Deployment> deployments, boolean inDetail) {
+    private Status.Reply status(Look look, List<Deployment> deployments, boolean inDetail) {
+        Catalog catalog = look.catalog();
         List<String> servers = Stream.concat(
                         catalog.members().stream()
                                 .map(enrolment -> enrolment.server().id()),
@@ -195,7 +204,7 @@ public final class AdminDesk implements ClusterAdmin {
         Census census = agent == null
                 ? Census.take(catalog, calls, servers, withFills)
                 : Census.takeThrough(agent, catalog, calls, servers, withFills);
-        return census.status(self, deployments, inDetail);
+        return census.status(self, deployments, inDetail, look.unconfirmed());
     }
 
     @Override
@@ -227,29 +236,33 @@ public final class AdminDesk implements ClusterAdmin {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "a port is written CONNECTOR/PORT, not '" + port + "'");
         }
-        Catalog catalog = sureOf(port.substring(0, slash));
+        Look look = lookFor(port.substring(0, slash));
+        Catalog catalog = look.catalog();
         Deployment deployment = catalog.requireDeployed(port.substring(0, slash));
         Inquiry inquiry = new Inquiry(catalog, deployment, calls, leaderCalls, leaders);
-        return new Why.Reply(port, inquiry.causes(port.substring(slash + 1)));
+        return new Why.Reply(port, inquiry.causes(port.substring(slash + 1)), look.unconfirmed());
     }
 
     @Override
     public Inspect.Reply inspect(Inspect request) {
-        Deployment deployment = sureOf(request.connector()).requireDeployed(request.connector());
-        return details.detail(deployment, () -> inspector.inspect(deployment, request));
+        Look look = lookFor(request.connector());
+        Deployment deployment = look.catalog().requireDeployed(request.connector());
+        return details.detail(deployment, () -> inspector.inspect(deployment, request, look.unconfirmed()));
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
-        Catalog catalog = sureOf(request.connector());
-        Deployment deployment = catalog.requireDeployed(request.connector());
-        return details.detail(deployment, () -> inspector.describe(catalog, deployment));
+        Look look = lookFor(request.connector());
+        Deployment deployment = look.catalog().requireDeployed(request.connector());
+        return details.detail(deployment, () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
     }
 
     @Override
     public Runnable trace(Trace request, Consumer<Trace.Step> listener) {
-        String connector =
-                sureOf(request.connector()).requireDeployed(request.connector()).name();
+        String connector = lookFor(request.connector())
+                .catalog()
+                .requireDeployed(request.connector())
+                .name();
         return new Tracer(connector, view, calls, leaderCalls, listener).start();
     }
 
@@ -284,20 +297,38 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     /** A catalog that has the connector, or that shows for certain that it is not deployed. */
-    private Catalog sureOf(String connector) {
-        if (fresh().deployed(connector) == null && !Waiting.result(follower.confirm())) {
+    private Look lookFor(String connector) {
+        Look look = look();
+        if (look.catalog().deployed(connector) != null || !look.unconfirmed()) {
+            return look;
+        }
+        if (!Waiting.result(follower.confirm())) {
             throw Waiting.unavailable(
                     "this server does not know the connector '" + connector + "', and cannot reach the catalog");
         }
-        return view.get();
+        return new Look(view.get(), false);
+    }
+
+    /** A question is answered in an outage too, so it waits for the confirmation only briefly. */
+    private Look look() {
+        requireCluster();
+        CompletableFuture<Boolean> confirmed =
+                follower.confirm().completeOnTimeout(false, CONFIRM_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        fresh();
+        boolean unconfirmed = !Waiting.result(confirmed);
+        return new Look(view.get(), unconfirmed);
     }
 
     Catalog fresh() {
+        requireCluster();
+        Waiting.result(follower.refresh());
+        return view.get();
+    }
+
+    private void requireCluster() {
         if (!view.known()) {
             throw Waiting.unavailable("this server "
                     + quarantine.reason().orElse("has not found its cluster yet: it waits for the founding servers"));
         }
-        Waiting.result(follower.refresh());
-        return view.get();
     }
 }

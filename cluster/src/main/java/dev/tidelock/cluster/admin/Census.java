@@ -101,7 +101,7 @@ final class Census {
         return Duration.ofMillis(1000 + 4L * servers.size());
     }
 
-    Status.Reply status(String self, List<Deployment> deployments, boolean everyFragment) {
+    Status.Reply status(String self, List<Deployment> deployments, boolean everyFragment, boolean unconfirmed) {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
@@ -126,7 +126,8 @@ final class Census {
                         .toList(),
                 deployments.stream()
                         .map(deployment -> status(deployment, everyFragment))
-                        .toList());
+                        .toList(),
+                unconfirmed);
     }
 
     Catalog catalog() {

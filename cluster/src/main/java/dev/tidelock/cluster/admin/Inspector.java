@@ -78,7 +78,7 @@ final class Inspector {
         });
     }
 
-    Inspect.Reply inspect(Deployment deployment, Inspect request) {
+    Inspect.Reply inspect(Deployment deployment, Inspect request, boolean unconfirmed) {
         int limit = request.limit() == 0 ? DEFAULT_ITEMS : request.limit();
         if (limit < 0 || limit > MAX_ITEMS) {
             throw new ClusterException(
@@ -86,13 +86,13 @@ final class Inspector {
         }
         inspecting.acquireUninterruptibly();
         try {
-            return inspect(deployment, limit, request.asText());
+            return inspect(deployment, limit, request.asText(), unconfirmed);
         } finally {
             inspecting.release();
         }
     }
 
-    private Inspect.Reply inspect(Deployment deployment, int limit, boolean asText) {
+    private Inspect.Reply inspect(Deployment deployment, int limit, boolean asText, boolean unconfirmed) {
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
         ItemCensus items = items(layout, ends, limit);
@@ -117,10 +117,11 @@ final class Inspector {
                         .filter(end -> end.kind().port())
                         .map(Inspector::clients)
                         .toList(),
-                inWords(Stream.concat(ends.silent().stream(), items.silent().stream())));
+                inWords(Stream.concat(ends.silent().stream(), items.silent().stream())),
+                unconfirmed);
     }
 
-    Describe.Reply describe(Catalog catalog, Deployment deployment) {
+    Describe.Reply describe(Catalog catalog, Deployment deployment, boolean unconfirmed) {
         Definition definition = definition(catalog, deployment.layout());
         Connector connector = definition.connector();
         // The plan names each part after the shard on which it was deployed.
@@ -159,7 +160,8 @@ final class Inspector {
                 nodes,
                 flows,
                 inWords(ends.silent().stream()),
-                Subject.connector(deployment.name()).versionIn(catalog));
+                Subject.connector(deployment.name()).versionIn(catalog),
+                unconfirmed);
     }
 
     private Definition definition(Catalog catalog, Layout layout) {

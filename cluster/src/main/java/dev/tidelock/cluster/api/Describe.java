@@ -14,6 +14,7 @@ public record Describe(String connector) {
      * @param unreachable in words, the parts that did not answer; their ends are left out, and so are the ends of a
      *     buffer that has a half there
      * @param ifVersion what a change to the connector names
+     * @param unconfirmed as in {@link Status.Reply}
      */
     public record Reply(
             String name,
@@ -22,7 +23,8 @@ public record Describe(String connector) {
             List<Node> nodes,
             List<Flow> ends,
             List<String> unreachable,
-            String ifVersion) {}
+            String ifVersion,
+            boolean unconfirmed) {}
 
     /** Where a node runs. Region and shard are -1 for a node that no fragment needs. */
     public record Node(

@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
  */
 public record Inspect(String connector, int limit, boolean asText) {
-    /** {@code unreachable} names, in words, the parts that did not answer. Their ports are left out. */
+    /** {@code unreachable} names, in words, the parts that did not answer. Their ports are left out. See {@link Status.Reply} for {@code unconfirmed}. */
     public record Reply(
             String connector,
             List<BufferContent> buffers,
             BufferContent deadLetters,
             List<PortClients> ports,
-            List<String> unreachable) {}
+            List<String> unreachable,
+            boolean unconfirmed) {}
 
     /** A buffer and its oldest items. {@code fill} is null if a shard that may hold some did not answer. */
     public record BufferContent(String name, @Nullable Long fill, int capacity, List<Item> items) {}

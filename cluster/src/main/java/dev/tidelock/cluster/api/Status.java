@@ -11,6 +11,8 @@ public record Status(@Nullable String connector) {
      * @param answeredBy the id of that server
      * @param underReplicated shards with a copy that is missing or has not caught up
      * @param unavailable shards with no leader
+     * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
+     *     changed or undeployed without its knowing
      */
     public record Reply(
             String answeredBy,
@@ -19,7 +21,8 @@ public record Status(@Nullable String connector) {
             int unavailable,
             ShardStatus catalog,
             List<ShardStatus> shards,
-            List<ConnectorStatus> connectors) {}
+            List<ConnectorStatus> connectors,
+            boolean unconfirmed) {}
 
     /** {@code state} is "active", "draining" or "away"; an away server's copies are being made again elsewhere. */
     public record ServerStatus(

@@ -203,6 +203,7 @@ final class Rollout {
                 return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(clients.closedPorts()), before);
             }
             calls.all(layout.shards(), shard -> fill(target(layout, shard), null, Portion.CLIENTS, before, clients));
+            new RedirectedStreams(calls, leaders).await(before, layout);
         }
         order(layout, Orders.THAW);
         if (before != null) {

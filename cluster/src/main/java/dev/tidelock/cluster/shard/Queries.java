@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -39,6 +41,9 @@ public final class Queries {
 
     /** Empty if the part is not there. */
     public record Ends(List<PartReport.EndReport> all) {}
+
+    /** See {@link Admin#streams}. */
+    public record Streams(Map<String, Set<String>> byPort) {}
 
     /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. */
     public record ItemsOf(PartOf part, String buffer, int limit, long bytes) {}
@@ -95,6 +100,7 @@ public final class Queries {
     }
 
     public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
+    public static final Method<PartOf, Streams> STREAMS = new Method<>("streams", PartOf.class, Streams.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
     public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
 
@@ -111,6 +117,12 @@ public final class Queries {
 
     public void serve(Calls calls) {
         calls.serve(ENDS, this::ends);
+        calls.serve(
+                STREAMS,
+                part -> look(
+                        part.shard(),
+                        PATIENCE,
+                        (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
         calls.serve(ITEMS, this::items);
         calls.serve(
                 WHY,

@@ -46,7 +46,7 @@ class CensusTest {
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey(false, OLD, 100), "s1", survey(false, OLD, 100)));
-        assertThat(census.status("s0", List.of(), false).servers())
+        assertThat(census.status("s0", List.of(), false, false).servers())
                 .extracting(Status.ServerStatus::version)
                 .containsExactly("0.3.0", "0.3.0", "0.2.0");
     }

@@ -45,6 +45,9 @@ public final class ClientLane extends Lane {
     /** Whether requests wait only for the client to say done. */
     private boolean heldBack;
 
+    /** Whether the port ended a stream as it closed, which its successor should wait for. */
+    boolean redirected;
+
     /** How many of its operations rounds hold. */
     int holds;
 
@@ -82,9 +85,14 @@ public final class ClientLane extends Lane {
 
     /** The part has closed its ports. Saved requests stay in its log. */
     public void stop() {
+        redirected = hasStream() && (port.savesRequests() || waiting.count() > 0);
         endSessions(Problem.NO_SUCH_PORT, BEING_CHANGED);
         withdrawDetached();
         timeouts.forgetRuns();
+    }
+
+    boolean hasStream() {
+        return sessions.stream().anyMatch(PortSession::hasCheckedIn);
     }
 
     public void saveChanges() {

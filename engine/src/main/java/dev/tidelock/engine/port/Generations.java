@@ -1,11 +1,11 @@
 package dev.tidelock.engine.port;
 
-import com.google.protobuf.ByteString;
 import static dev.tidelock.engine.Opening.ANY_GENERATION;
 import static dev.tidelock.engine.Opening.FIRST_GENERATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.part.LivePart;
@@ -137,7 +137,9 @@ final class Generations {
     /** The generation that an opening meets. A name that has lost its tombstone gets a new one, which no late request can show. */
     long atOpening(String client) {
         long key = key(client, ANY_GENERATION);
-        if (port.existingLane(client) == null && stored.tombstone(key) == null && stored.former().mayContain(key)) {
+        if (port.existingLane(client) == null
+                && stored.tombstone(key) == null
+                && stored.former().mayContain(key)) {
             bury(key, -unique());
         }
         return of(client);

@@ -126,6 +126,11 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void checkIn() {
+            call(0, Session::checkIn);
+        }
+
+        @Override
         public void unpin() {
             call(0, Session::unpin);
         }

@@ -21,6 +21,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
@@ -73,6 +75,14 @@ public final class PortEnd extends OwnEnd {
         }
         savesForSuccessor = all;
         return lanes().stream().allMatch(ClientLane::saveForSuccessor);
+    }
+
+    /** See {@link Admin#streams}. */
+    public Set<String> streams() {
+        return lanes().stream()
+                .filter(lane -> region.part.isOpen() ? lane.hasStream() : lane.redirected)
+                .map(lane -> lane.ledger.client())
+                .collect(Collectors.toSet());
     }
 
     /** Null if a new client can have a lane. */

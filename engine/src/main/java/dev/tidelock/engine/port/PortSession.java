@@ -50,6 +50,7 @@ public final class PortSession implements Session {
     private long ticket;
     private boolean pinned;
     private boolean announced;
+    private boolean checkedIn;
     private boolean catchingUp;
     private boolean detached;
     private long lowestSeq = Long.MAX_VALUE;
@@ -185,6 +186,15 @@ public final class PortSession implements Session {
             pinned = false;
             lane.port.generations.unpin(lane);
         }
+    }
+
+    @Override
+    public void checkIn() {
+        checkedIn = true;
+    }
+
+    boolean hasCheckedIn() {
+        return checkedIn;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -132,6 +133,10 @@ final class AssembledPart {
 
     boolean saveRequestsAt(Set<String> names) {
         return ports.values().stream().allMatch(port -> port.saveForSuccessor(names.contains(port.definition.name())));
+    }
+
+    Map<String, Set<String>> streams() {
+        return Map.copyOf(Maps.transformValues(ports, PortEnd::streams));
     }
 
     void searchAgain() {

@@ -228,6 +228,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public Map<String, Set<String>> streams(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return part == null ? Map.of() : part.streams();
+    }
+
+    @Override
     public void freeze(long deployment, boolean frozen, Runnable saved) {
         change(deployment, saved, part -> part.enter(frozen ? Stage.FROZEN : Stage.RUNNING));
     }

@@ -1,8 +1,8 @@
 package dev.tidelock.engine.store;
 
-import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -215,7 +215,8 @@ public final class PartStore {
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Generation next -> ends.get(next.end()).generations().set(next);
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
-            case Effect.NamesPage page -> ends.get(page.end()).generations().former().set(page);
+            case Effect.NamesPage page ->
+                ends.get(page.end()).generations().former().set(page);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Stamp stamp -> ends.get(stamp.end()).items().stamp(stamp.newer(), stamp.epochMillis());
             case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());

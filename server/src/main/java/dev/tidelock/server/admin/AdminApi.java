@@ -183,7 +183,8 @@ public final class AdminApi implements AutoCloseable {
                 all.shards(),
                 all.connectors().stream()
                         .filter(connector -> grants.administers(connector.name()))
-                        .toList());
+                        .toList(),
+                all.unconfirmed());
     }
 
     private Top.Reply top(Top request, Grants grants) {

@@ -12,6 +12,7 @@ import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.Handshake;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.ports.ShardSession;
@@ -73,6 +74,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private boolean skipping;
     private boolean reconnects;
+    private boolean checkedIn;
     private boolean awaitingReader;
     private boolean awaitingMemory;
     private boolean awaitingBuffers;
@@ -130,6 +132,9 @@ final class PortStream extends ServerCall.Listener<Request> {
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
             } else if (session != null) {
+                if (!checkedIn) {
+                    Handshake.checkFirstRequest(client.open(), request);
+                }
                 serve(session, check(request, client));
             }
         } catch (ApiException e) {
@@ -240,6 +245,10 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (ping || !batch.isEmpty()) {
             shard.submit(batch);
             strideBytes += batch.bytes();
+        }
+        if (!checkedIn && !(batch.request().hasOpen() && batch.isEmpty())) {
+            checkedIn = true;
+            shard.checkIn();
         }
         if (batch.request().getPutsCount() > 0) {
             waitingPuts.add(batch.request().getPutsList(), batch.bytes());

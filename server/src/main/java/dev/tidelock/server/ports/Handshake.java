@@ -8,12 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Request;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 
 /** Checks what an {@code open} says of its protocol, cluster and generation, and puts that in the engine's terms. */
-final class Handshake {
+public final class Handshake {
 
     static final String OTHER_CLUSTER =
             "this is not the cluster that the client was using: it may have been restored or"
@@ -37,6 +38,21 @@ final class Handshake {
         if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == FIRST_GENERATION)) {
             throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
         }
+    }
+
+    /** A first stream has nothing to repeat, and since 0.3.0 a library's later ones show their generation. */
+    public static void checkFirstRequest(Open open, Request first) {
+        if (mayHideReconnect(open)
+                && (first.getPutsList().stream().anyMatch(run -> run.getWaitedMs() != 0)
+                        || first.getTakesList().stream().anyMatch(run -> run.getWaitedMs() != 0))) {
+            throw Failure.BAD_REQUEST.because("the client is too old, as it repeats requests without a generation,"
+                    + " and their outcomes are unknown: use release 0.3.0 or later");
+        }
+    }
+
+    /** Whether it is either a reconnect by a library of 0.2.0, or a first opening by one of 0.3.0. They have the same bytes. */
+    static boolean mayHideReconnect(Open open) {
+        return isUnversionedLibrary(open) && open.getGeneration() == ANY_GENERATION;
     }
 
     /** Adds the way on to the error of an opening that lacked {@code follows}, for a client that may know nothing of it. */

@@ -77,6 +77,15 @@ public final class ShardSession {
             thread.execute(() -> deliver(lastResponse(ports.missing(client))));
             return;
         }
+        if (ports.hasUnclearDirection(client, route)) {
+            thread.execute(
+                    () -> deliver(
+                            lastResponse(
+                                    Failure.BAD_REQUEST.because(
+                                            "the client is too old for a port that"
+                                                    + " has changed direction, and the outcomes of its open requests are unknown: use release 0.4.0 or later"))));
+            return;
+        }
         Opening opening = Handshake.opening(client.open(), kind, ports.clusterId());
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
@@ -100,6 +109,15 @@ public final class ShardSession {
 
     public void submit(Batch batch) {
         submit(batch, batch::applyTo);
+    }
+
+    /** See {@link Session#checkIn}. */
+    public void checkIn() {
+        leadership.submit(port, 0, _ -> {
+            if (session != null) {
+                session.checkIn();
+            }
+        });
     }
 
     void submit(Commission commission) {

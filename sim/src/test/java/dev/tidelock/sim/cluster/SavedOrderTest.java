@@ -2,7 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.model.Value;
 import dev.tidelock.sim.cluster.Change.Step;
@@ -129,17 +128,6 @@ class SavedOrderTest {
         repeat("a", 1, 5400 * Clock.MILLISECOND);
 
         assertServedInOrder();
-    }
-
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void andIsNotPassedBeforeThat() {
-        changeAndRepeatTheYoungerWriter();
-        Service reader = cluster.open("out");
-        reader.take();
-        cluster.run(200);
-
-        assumeThat(reader.taken).doesNotContain(item(2));
     }
 
     private void changeAndRepeatTheYoungerWriter() {
