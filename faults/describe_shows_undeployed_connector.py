@@ -19,7 +19,7 @@ def case() -> Verdict:
         after = marks()
         commands = [("status", "q"), ("inspect", "q"), ("why", "q/in")]
         noted = ["Unconfirmed" in c.cli(*words, "--cluster", c.servers[2].address).text for words in commands]
-    right = before == [False] * 4 and all(after + noted)
+    right = before == [False] * 4 and all(after) and all(noted)
     return right, f"unconfirmed: {before} before the cut and {after} in it; the commands said so: {noted}"
 
 

@@ -24,6 +24,13 @@ key works with the old table. There it only acquits.
 **What is a guess.** With no success to go by, `1 + "1"` is the same whichever side is wrong, so every rule either blocks or costs a good item at times. Ten
 refusals for one dead letter is a choice and not a measurement. It applies only to an item that no evidence acquits.
 
+**No rule is exact.** Take `a + b`, a `fifo1` that holds `1`, and puts of `"1"` without end. If the connector adds numbers, the puts are bad and the item must stay. If it joins texts, the item is bad and must go. The
+cluster sees the same in both.
+
+What can be known is whether the item blocks anything. If the put fails with every item behind it too, the buffer has room, and nothing else feeds that operand, setting it aside helps nobody. Such a put no longer counts, so
+50 bad puts cost a pool of three nothing, where they cost all three. A good item that arrives later suits the put, and the count then runs. A lone item and a full buffer still go by the count, since a good one may be waiting
+where the step cannot see it.
+
 **A running total is never a suspect beside an item.** Emptying it would silently start it again.
 
 **Tests.** `BlameTest`. `verify` now lets a cell be set aside beside a put or a buffered item on which its expression fails.

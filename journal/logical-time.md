@@ -13,6 +13,7 @@ Old stamps are just large times, so they read unchanged. All three scripts pass,
 | A younger saved request is repeated, and passes an older one whose client is away. | A saved place stands. |
 | A request that was sent during the outage passes a saved one. | At a saving port it stays behind all that were restored. |
 | An unsaved rival at a plain port passes a saved request. | The saved one's repeat tells the time: its stamp plus its wait. |
+| So it does if the saved one was sent behind another, and its repeat tells no time. | In an uncut region it counts as old as it says, like the rival, and takes the restored requests before it along. |
 | A change joins parts that never shared a time. | A part logs its time as it closes, and the next deployment gets ages. |
 
 | Rejected on paper | Why |
@@ -25,7 +26,7 @@ Old stamps are just large times, so they read unchanged. All three scripts pass,
 out of order too. In all 16 the reader's fragment was not the root and had a writer of its own, so the order rested on reservations. Takes 1.5 s apart left 3 of 200, which also fail with no fault.
 That is a known issue, in `OrderTest`. The test now keeps the reader at the root, and 1,000 seeds pass.
 
-**Left.** Requests saved at parts that restarted out of touch have no knowable order. If a whole connector has lost its leaders, a saved request whose client is away, or had sent it behind another, can look
-younger than an unsaved rival.
+**Left.** Requests saved at parts that restarted out of touch have no knowable order. If a whole connector has lost its leaders, a saved request can look younger than an unsaved rival until it is
+repeated, or for good in a cut region if it was sent behind another. Putting all saved requests first would only wrong the older unsaved ones. Logging those's places would be exact, at a write for each that waits.
 
 **Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngineOrReplication`.

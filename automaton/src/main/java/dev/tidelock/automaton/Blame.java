@@ -61,10 +61,28 @@ final class Blame {
             suspects = finding.missedLookUp() || unproven.isEmpty() ? items(failed, finding, _ -> true) : unproven;
         }
         int blamed = suspects.isEmpty() ? failed.origin() : first(suspects.stream());
-        return new Colouring.Failure(
-                blamed,
-                isPut(blamed) ? first(unproven.stream().filter(end -> !isPut(end) && !stays(end))) : Circuit.NONE,
-                cause);
+        int other = isPut(blamed) ? first(unproven.stream().filter(end -> !isPut(end) && !stays(end))) : Circuit.NONE;
+        boolean cleared = other != Circuit.NONE
+                && unproven.cardinality() <= 2
+                && !all.hasAlternatives
+                && blocksNothing(failed, other);
+        return new Colouring.Failure(blamed, cleared ? Circuit.NONE : other, cause);
+    }
+
+    /** Whether the evaluation fails with every item behind the buffer's first too, so that setting that one aside would not help. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean blocksNothing(Evaluation failed, int end) {
+        Value item = flow.item(end);
+        List<Value> behind =
+                flow.view instanceof View.Actual actual ? actual.ends().itemsBehind(end) : List.of();
+        return !behind.isEmpty()
+                && failed.arguments().stream().anyMatch(argument -> argument == item)
+                && behind.stream()
+                        .noneMatch(next -> succeeds(
+                                failed.expression(),
+                                failed.arguments().stream()
+                                        .map(argument -> argument == item ? next : argument)
+                                        .toArray(Value[]::new)));
     }
 
     /**

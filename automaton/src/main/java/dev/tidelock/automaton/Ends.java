@@ -1,6 +1,7 @@
 package dev.tidelock.automaton;
 
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
@@ -61,6 +62,14 @@ public interface Ends {
     /** The first item of a ready source's {@code choice}-th client, longest waiting first; null past the last. */
     @Nullable
     Value item(int end, int choice);
+
+    /**
+     * The items behind a ready buffer's first, if they are all at hand and another could join them. Otherwise none. It is read
+     * only after an expression has failed.
+     */
+    default List<Value> itemsBehind(int end) {
+        return List.of();
+    }
 
     /** The content of a ready cell; null if it is empty. */
     @Nullable

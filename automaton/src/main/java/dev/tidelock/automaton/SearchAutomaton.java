@@ -367,6 +367,11 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
+        public List<Value> itemsBehind(int end) {
+            return ends.itemsBehind(end);
+        }
+
+        @Override
         public int cellRoom(int end) {
             return ends.cellRoom(end);
         }

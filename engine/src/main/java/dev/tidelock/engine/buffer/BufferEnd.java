@@ -22,12 +22,16 @@ import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
 public final class BufferEnd extends OwnEnd {
     /** How long it waits for a coordinator that it has had to refuse, whose request may have gone meanwhile. */
     private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Each refused put may cost an evaluation for each. */
+    private static final int MOST_ITEMS_TRIED = 256;
 
     public final Buffer buffer;
     final Lane lane;
@@ -121,6 +125,21 @@ public final class BufferEnd extends OwnEnd {
                 && yielding == null
                 && !awaitsDisk()
                 && !(kind() == End.Kind.PUSH && isOverLimit());
+    }
+
+    @Override
+    public List<Value> itemsBehind() {
+        long last = store.items().end();
+        if (kind() != End.Kind.POP
+                || lane.hasMore()
+                || last >= placesLimit()
+                || (twin != null && twin.isOverLimit())
+                || store.items().size() > MOST_ITEMS_TRIED) {
+            return List.of();
+        }
+        return LongStream.range(Math.max(lane.cursor, lane.position()) + 1, last)
+                .mapToObj(lane::item)
+                .toList();
     }
 
     @Override

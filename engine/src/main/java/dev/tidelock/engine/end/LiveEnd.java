@@ -165,6 +165,11 @@ public abstract class LiveEnd {
         return uses > 0 ? heldContent : settledContent();
     }
 
+    /** For a buffer that has room and is all in this leader's heap, the free items but the first. Otherwise none. */
+    public List<Value> itemsBehind() {
+        return List.of();
+    }
+
     /** The size of the largest value for which a cell has memory. */
     public int cellRoom() {
         return Integer.MAX_VALUE;

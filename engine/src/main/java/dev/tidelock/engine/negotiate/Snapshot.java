@@ -28,6 +28,7 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
+            List<Value> behind,
             @Nullable Value cell,
             int cellRoom) {}
 
@@ -78,6 +79,11 @@ final class Snapshot implements Ends {
     @Override
     public @Nullable Value cell(int end) {
         return states.get(end).cell();
+    }
+
+    @Override
+    public List<Value> itemsBehind(int end) {
+        return states.get(end).behind();
     }
 
     Lane lane(int source, int choice) {
@@ -134,6 +140,7 @@ final class Snapshot implements Ends {
                 !view.drops(index),
                 view.since(index),
                 heads,
+                end.itemsBehind(),
                 content(index),
                 view.cellRoom(index));
     }

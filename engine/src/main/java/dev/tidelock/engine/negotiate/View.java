@@ -156,6 +156,11 @@ final class View implements Ends {
     }
 
     @Override
+    public List<Value> itemsBehind(int end) {
+        return ends[end].itemsBehind();
+    }
+
+    @Override
     public @Nullable Value cell(int end) {
         return ends[end].content();
     }

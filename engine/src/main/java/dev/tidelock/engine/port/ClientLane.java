@@ -209,6 +209,13 @@ public final class ClientLane extends Lane {
         }
     }
 
+    /** See {@link DurableWaiting#age}. */
+    void age(Effect.Since other, long olderNanos) {
+        if (durable != null) {
+            durable.age(other, olderNanos);
+        }
+    }
+
     /** Notes an operation that a prepared round in the log holds. */
     public void inherit(long seq, long fingerprint) {
         waiting.inherit(seq, fingerprint);

@@ -189,6 +189,21 @@ final class DurableWaiting {
             lane.backdateTo(Math.max(earliest, context.ticket() - waitedNanos));
         } else if (restored.onArrival()) {
             lane.part.clock.advanceTo(restored.timeNanos() + waitedNanos);
+        } else if (lane.port.region.own.fragment.cuts().isEmpty()
+                && !lane.port.rivals().allMatch(PortEnd::savesRequests)) {
+            // It got its place after it was sent, so its wait tells no time. It counts as much as an unsaved rival's,
+            // though.
+            // Across a cut it could then pass a saved request that it cannot take along.
+            long olderNanos = lane.part.clock.ticketOf(restored.timeNanos()) - (context.ticket() - waitedNanos);
+            lane.port.rivals().flatMap(port -> port.lanes().stream()).forEach(rival -> rival.age(restored, olderNanos));
+        }
+    }
+
+    /** Another restored request is so much older than its stamp makes it. So is this lane's, unless it was behind that one. */
+    void age(Effect.Since other, long olderNanos) {
+        Effect.Since restored = restoredPlace();
+        if (restored != null && restored.timeNanos() <= other.timeNanos()) {
+            lane.backdateTo(lane.part.clock.ticketOf(restored.timeNanos()) - olderNanos);
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
@@ -57,6 +58,11 @@ public final class PortEnd extends OwnEnd {
 
     Operation operation() {
         return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
+    }
+
+    /** The ports of its direction in its fragment, with itself. */
+    Stream<PortEnd> rivals() {
+        return region.own.ends.stream().filter(end -> end.kind() == kind()).map(PortEnd.class::cast);
     }
 
     boolean savesRequests() {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which item is blamed when an expression that reads a request's and a pool's fails. */
 class BlameTest {
@@ -117,6 +118,36 @@ class BlameTest {
         booking.request("1", 1);
 
         assertThat(booking.deadLetters.taken).containsExactly(value("'1'"));
+        assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    @Test
+    void putsThatSuitNoItemOfThePoolCostNone() {
+        Booking booking = new Booking(DIRECT + binop("a.n + b.n"));
+        booking.free("{'n': 1}", "{'n': 2}", "{'n': 3}");
+
+        booking.request("{'n': '1'}", 50);
+        booking.request("{'n': 10}", 3);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).containsExactly(json("11"), json("12"), json("13"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fifo<10>(free, b)",
+                "fifo<2>(free, b)",
+                "filter<\"value == 2\">(free, x) filter<\"value != 2\">(free, y) fifo<9>(x, b) fifo<9>(y, b)"
+            })
+    void butBadItemsNeverKeepAGoodOneOut(String pool) {
+        Booking booking = new Booking("sync(request, a) " + pool + " " + binop("a + b"));
+        booking.free("'1'", "'1'");
+        booking.request("1", 5);
+
+        booking.free("2");
+        booking.request("1", 22);
+
         assertThat(booking.booked.taken).containsExactly(json("3"));
     }
 

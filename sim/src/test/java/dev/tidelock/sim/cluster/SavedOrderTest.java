@@ -115,6 +115,27 @@ class SavedOrderTest {
     }
 
     @Test
+    void soDoesOneThatWasSentBehindAnotherAndItTakesOlderSavedRequestsAlong() {
+        cluster = new Lockstep("(a, b, low, out) { prioritymerger(a, low, m) sync(m, out) sync(b, out) }", "");
+        Service pipelining = cluster.open("a", "pipelining");
+        pipelining.session.put(1, item(0), 3600 * SECOND);
+        pipelining.session.put(2, item(2), 3600 * SECOND);
+        put("a");
+        cluster.open("out", "early").take();
+        cluster.run(4000);
+        sent.add(item(2));
+        put("b");
+        cluster.run(1000);
+        cluster.elect(0);
+        repeat("b", 3, SECOND);
+        Service back = cluster.open("a", "pipelining");
+        back.session.put(2, item(2), 3600 * SECOND);
+        back.session.waited(2, 5 * SECOND);
+
+        assertServedInOrder();
+    }
+
+    @Test
     void aChangeKeepsTheOrderOfForwardedRequestsAtPortsThatSaveNothing() {
         forwarded = true;
         changeAndRepeatTheYoungerWriter();
