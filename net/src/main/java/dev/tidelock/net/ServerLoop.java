@@ -37,7 +37,13 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     /** With no more than this, waking another thread costs more than it gives. See journal/one-loop.md. */
     private static final int FEW_CORES = 2;
 
-    private final boolean spareCores;
+    /** A strand that works for more of the time than this would keep the loop's sockets and other strands waiting. */
+    private static final double BUSY_SHARE = 0.1;
+
+    /** On two cores, only a strand that works this much repays the waking. See journal/cheap-gains.md. */
+    private static final double HEAVY_SHARE = 0.3;
+
+    private final int cores;
     private final ThreadFactory strandThreads = new DefaultThreadFactory("strand", true);
 
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
@@ -76,8 +82,8 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
         }
     }
 
-    private ServerLoop(boolean spareCores) {
-        this.spareCores = spareCores;
+    private ServerLoop(int cores) {
+        this.cores = cores;
     }
 
     public static ServerLoop start() {
@@ -85,7 +91,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     }
 
     static ServerLoop start(int cores) {
-        var loop = new ServerLoop(cores > FEW_CORES);
+        var loop = new ServerLoop(cores);
         loop.execute(loop::tick);
         loop.driver.start();
         return loop;
@@ -202,7 +208,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             readyStrands.add(batch);
             wake();
         };
-        return new Strand(inCycle, spareCores ? ownThread() : inCycle);
+        return new Strand(inCycle, cores > 1 ? ownThread() : inCycle, hasSpareCores() ? BUSY_SHARE : HEAVY_SHARE);
     }
 
     /** The thread ends when it has no work, so nobody need close it. */
@@ -212,7 +218,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     /** Whether work that keeps a thread busy is better done beside the loop. */
     public boolean hasSpareCores() {
-        return spareCores;
+        return cores > FEW_CORES;
     }
 
     private void reconsiderSleep() {

@@ -11,15 +11,13 @@ import org.slf4j.LoggerFactory;
 final class Strand implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Strand.class);
 
-    /** A strand that works for more of the time than this would keep the loop's sockets and other strands waiting. */
-    private static final double BUSY_SHARE = 0.1;
-
-    /** The time over which that share is averaged. */
+    /** The time over which a strand's share of the time is averaged. */
     private static final double MEMORY_NANOS = 250e6;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unfinished = new AtomicInteger();
     private final Runnable batch = this::runBatch;
+    private final double busyShare;
     private final Executor whenLight;
     private final Executor whenBusy;
 
@@ -28,7 +26,8 @@ final class Strand implements Executor {
     private long workedUntilNanos = System.nanoTime();
 
     /** Each batch of tasks goes to one of the two executors, and the next only when it has ended. */
-    Strand(Executor whenLight, Executor whenBusy) {
+    Strand(Executor whenLight, Executor whenBusy, double busyShare) {
+        this.busyShare = busyShare;
         this.whenLight = whenLight;
         this.whenBusy = whenBusy;
     }
@@ -42,7 +41,7 @@ final class Strand implements Executor {
     }
 
     private void schedule() {
-        (workedNanos > BUSY_SHARE * MEMORY_NANOS ? whenBusy : whenLight).execute(batch);
+        (workedNanos > busyShare * MEMORY_NANOS ? whenBusy : whenLight).execute(batch);
     }
 
     /** Runs the tasks that are waiting now. */
