@@ -35,15 +35,18 @@ choose_flags() {
 
 # For a long-running process that gets 1/$1 of the machine's cores and of $2 percent of its memory.
 throughput_flags() {
-  local sharers=$1 all_cores cores heap_millionths young_mb
-  all_cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+  local sharers=$1 all_cores cores ram_mb heap_millionths young_mb first_millionths
+  all_cores=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
   cores=$(((all_cores + sharers - 1) / sharers))
   heap_millionths=$(($2 * 10000 / sharers))
   # A collection stops a server for about 10 ms whatever the young generation's size, so a large one makes few puts wait.
-  young_mb=$((2304 / sharers > 48 * cores ? 2304 / sharers : 48 * cores))
+  ram_mb=$(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE) >> 20))
+  clamp young_mb $((ram_mb * heap_millionths / 5000000)) $((2304 / (sharers < 3 ? 3 : sharers))) $((cores < 12 ? 1536 : 128 * cores))
+  # The heap starts large enough for all of that, since growing under load means touching fresh pages.
+  clamp first_millionths $((young_mb * 2500000 / ram_mb)) $((heap_millionths / 4)) "$heap_millionths"
   flags=(
-    -XX:+ExitOnOutOfMemoryError "-XX:MaxNewSize=$((young_mb > 768 ? 768 : young_mb))m"
-    "-XX:MaxRAMPercentage=${heap_millionths}.0e-4" "-XX:InitialRAMPercentage=$((heap_millionths / 4)).0e-4"
+    -XX:+ExitOnOutOfMemoryError "-XX:MaxNewSize=${young_mb}m"
+    "-XX:MaxRAMPercentage=${heap_millionths}.0e-4" "-XX:InitialRAMPercentage=${first_millionths}.0e-4"
     # Shallow inlining takes a third of the compiler's time, which a new or failed-over server spends beside its load.
     -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:LoopOptsCount=8
   )
@@ -53,16 +56,24 @@ throughput_flags() {
   fi
   if ((sharers >= 8 && cores == 1)); then
     crowded=yes
+    flags+=("-XX:MaxNewSize=$((sharers < 48 ? 2304 / sharers : 48))m")
     crowd_flags
   else
     g1_flags
     # After a few slow pauses G1 would shrink the young generation to 5% of the heap. Items in flight then survive it,
     # which makes the next pauses slow too. See journal/cost-of-a-put.md.
     flags+=(-XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40)
+    # A cycle that the code cache starts would shrink a quiet server's heap to a tenth.
+    flags+=(-XX:MaxHeapFreeRatio=100)
     # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
     flags+=(-XX:MaxTenuringThreshold=2)
     if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi
   fi
+}
+
+# Sets the variable named $1 to $2, but to no less than $3 and no more than $4.
+clamp() {
+  printf -v "$1" %d $(($2 < $3 ? $3 : $2 > $4 ? $4 : $2))
 }
 
 g1_flags() {
