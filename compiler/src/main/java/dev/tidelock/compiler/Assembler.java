@@ -5,6 +5,7 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 
 /** Builds the fragments, cuts and buffers of a connector whose nodes all have their shards. */
 final class Assembler {
-    private static final int DEAD_LETTER_CAPACITY = 65_536;
+    private static final int DEAD_LETTER_CAPACITY = ConnectorLimits.FIFO_PLACES;
     private static final int NONE = -1;
 
     private final Wiring wiring;

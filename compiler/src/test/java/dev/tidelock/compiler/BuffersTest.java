@@ -99,7 +99,7 @@ class BuffersTest {
                 at("b", "b"));
 
         List<Buffer> letters = buffers(plan).stream()
-                .filter(buffer -> buffer.capacity() == 65_536)
+                .filter(buffer -> buffer.capacity() == 1_000_000_000)
                 .toList();
         assertThat(letters)
                 .extracting(Buffer::writerShard, Buffer::readerShard)

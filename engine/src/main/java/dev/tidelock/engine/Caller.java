@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Hears the answers to one {@link Session}. Answers may come in any order of {@code seq}. */
 public interface Caller {
+    /** Whether answers pile up on their way to the client. Items are then not read from the disk for it, nor put there to make room for more. */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** Comes just before {@link #opened}, with the generation in which a later session would go on. */
     default void joined(long generation) {}
 

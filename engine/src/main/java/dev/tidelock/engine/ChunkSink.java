@@ -12,4 +12,9 @@ public interface ChunkSink {
 
     /** Must not wait for the disk. The state drops the items, so the sink keeps them until they are written, which is before a snapshot is saved. */
     void save(Chunk chunk, List<Value> items);
+
+    /** Waits for the disk. It is for converting what an earlier release stored, which may be far more than fits the heap. */
+    default void saveNow(Chunk chunk, List<Value> items) {
+        save(chunk, items);
+    }
 }

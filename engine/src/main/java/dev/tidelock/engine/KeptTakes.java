@@ -4,6 +4,9 @@ import dev.tidelock.model.Value;
 
 /** One reader's completed takes, as far as a copy has applied them. It belongs to the thread of its {@link ShardState}. */
 public interface KeptTakes {
+    /** What {@link #read} returns at an item that lies in a chunk. Only a leader reads those. */
+    long ON_DISK = -1;
+
     /** False once the client has been erased, or its part removed. */
     boolean exists();
 

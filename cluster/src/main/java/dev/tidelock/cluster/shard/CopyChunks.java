@@ -9,6 +9,7 @@ import dev.tidelock.engine.store.ChunkFormat;
 import dev.tidelock.model.Value;
 import dev.tidelock.replication.Chunks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,15 @@ final class CopyChunks implements ChunkSink {
     @Override
     public void save(Chunk chunk, List<Value> items) {
         files().save(chunk.hash(), () -> ChunkFormat.encode(items));
+    }
+
+    @Override
+    public void saveNow(Chunk chunk, List<Value> items) {
+        try {
+            var _ = has(chunk.hash()) ? chunk.hash() : files().put(ChunkFormat.encode(items));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /**

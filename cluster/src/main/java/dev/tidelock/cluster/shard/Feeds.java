@@ -67,6 +67,9 @@ final class Feeds {
             } else {
                 nextSeq = takes.read(nextSeq, sink);
                 sink.flush();
+                if (nextSeq == KeptTakes.ON_DISK) {
+                    end();
+                }
             }
         }
 

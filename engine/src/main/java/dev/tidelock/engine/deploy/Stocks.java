@@ -1,6 +1,7 @@
 package dev.tidelock.engine.deploy;
 
 import com.google.common.collect.Iterables;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
@@ -17,8 +18,10 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -193,12 +196,15 @@ public final class Stocks {
 
     /** Its saved requests are left out, or they would fire whenever the port came back. */
     private static Effect.Orphan orphan(EndStore port, RecordWriter scratch) {
+        Set<Chunk> chunks = new LinkedHashSet<>();
+        port.forEachChunk(chunks::add);
         port.describe(0, effect -> {
             if (!(effect instanceof Effect.Await || effect instanceof Effect.Since)) {
                 scratch.write(effect);
             }
         });
-        return new Effect.Orphan(port.end().kind(), port.end().name(), port.undelivered(), scratch.finish());
+        return new Effect.Orphan(
+                port.end().kind(), port.end().name(), port.undelivered(), scratch.finish(), List.copyOf(chunks));
     }
 
     private static List<Effect> adopt(Effect.Orphan orphan, int end) {

@@ -69,6 +69,10 @@ public record Hold(
         return new Hold(end, Role.REASON, lane, lane == null ? 0 : lane.cursor, step, stepId, null, null);
     }
 
+    boolean isUseOf(End.Kind kind) {
+        return role == Role.USE && end.kind() == kind;
+    }
+
     /** Its durable form, with that number for its end. Only what cannot be worked out again is in it. */
     public Effect.Use effect(int endNumber) {
         boolean source = end.kind().source();

@@ -22,6 +22,9 @@ public abstract class OwnEnd extends LiveEnd {
 
     public @Nullable String lastRefusal;
 
+    /** What is logged in place of the use that is about to fire, if its item lies in a chunk. */
+    Effect.@Nullable TakeSealed reference;
+
     protected OwnEnd(EndStore store, Region region, int index) {
         super(store.end(), region, region.own, index);
         this.store = store;
@@ -116,7 +119,8 @@ public abstract class OwnEnd extends LiveEnd {
         Lane lane = use.lane();
         checkState(lane == null || lane.position() == use.index(), "%s is used out of order", definition);
         Effect.Use effect = effect(use);
-        region.part.write(effect);
+        region.part.write(reference == null ? effect : reference);
+        reference = null;
         applied(use, effect, false);
     }
 

@@ -134,12 +134,30 @@ public abstract class Region {
 
     /** Makes a step happen that needs only free ends of this fragment. */
     public void fire(List<Hold> holds) {
+        if (!pagedEnds.isEmpty()) {
+            referToSealedItems(holds);
+        }
         for (Hold hold : holds) {
             if (hold.role() == Hold.Role.USE) {
                 ((OwnEnd) hold.end()).fire(hold);
             }
         }
         stepHappened(holds);
+    }
+
+    /** Tells each port that gets an item of a chunk unchanged where that lies. */
+    @SuppressWarnings("ReferenceEquality")
+    private static void referToSealedItems(List<Hold> holds) {
+        for (Hold pop : holds) {
+            if (pop.isUseOf(End.Kind.POP) && ((OwnEnd) pop.end()).store.items().hasChunks()) {
+                for (Hold take : holds) {
+                    if (take.isUseOf(End.Kind.TAKE) && take.value() == pop.value()) {
+                        OwnEnd port = (OwnEnd) take.end();
+                        port.reference = ((OwnEnd) pop.end()).store.items().referToFirst(port.effect(take));
+                    }
+                }
+            }
+        }
     }
 
     /** The refusal of a put is agreed on like a step, but is none. */

@@ -121,6 +121,7 @@ public final class LivePart {
                 revisions.noteStep();
                 yield use.end();
             }
+            case Effect.TakeSealed take -> take.end();
             case Effect.Resolve _ -> {
                 revisions.noteStep();
                 yield -1;

@@ -21,12 +21,10 @@ final class Admission {
         Request known = lane.waiting.get(seq);
         if (seq <= ledger.done()) {
             rejectAsGone(ledger, session, seq);
-        } else if (seq < ledger.nextSeq()
-                ? ledger.outcome(seq).fingerprint() != fingerprint
-                : known != null && known.fingerprint != fingerprint) {
-            rejectAsConflict(session, seq);
         } else if (seq < ledger.nextSeq()) {
-            session.answer(seq, ledger.outcome(seq), false);
+            session.repeat(ledger, seq, fingerprint, Repeats.Conflict.REJECT);
+        } else if (known != null && known.fingerprint != fingerprint) {
+            rejectAsConflict(session, seq);
         } else if (seq - ledger.done() > Limits.OPERATIONS_PER_CLIENT) {
             session.reject(
                     seq,
@@ -57,17 +55,25 @@ final class Admission {
         if (seq <= ledger.done()) {
             rejectAsGone(ledger, session, seq);
         } else if (seq < ledger.nextSeq()) {
-            session.answer(seq, ledger.outcome(seq), false);
+            session.repeat(ledger, seq, Repeats.ANY_VALUE, Repeats.Conflict.REJECT);
         } else {
             session.reject(seq, Problem.CONFLICT, "seq " + seq + " is not settled, so it has no outcome yet");
         }
     }
 
     static void rejectAsConflict(PortSession session, long seq) {
-        session.reject(seq, Problem.CONFLICT, "seq " + seq + " was used with another value");
+        session.reject(seq, Problem.CONFLICT, otherValue(seq));
+    }
+
+    static String otherValue(long seq) {
+        return "seq " + seq + " was used with another value";
     }
 
     private static void rejectAsGone(Ledger ledger, PortSession session, long seq) {
-        session.reject(seq, Problem.GONE, "seq " + seq + " is at or below the client's done, " + ledger.done());
+        session.reject(seq, Problem.GONE, gone(ledger, seq));
+    }
+
+    static String gone(Ledger ledger, long seq) {
+        return "seq " + seq + " is at or below the client's done, " + ledger.done();
     }
 }

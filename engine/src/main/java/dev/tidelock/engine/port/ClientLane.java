@@ -75,6 +75,10 @@ public final class ClientLane extends Lane {
         if (durable != null) {
             durable.restore();
         }
+        if (ledger.heapBytes() > 0) {
+            // The host, which says when outcomes are many, is attached only after this.
+            part.context.sweeping.add(kept::watch);
+        }
         forgetIfBlank();
     }
 

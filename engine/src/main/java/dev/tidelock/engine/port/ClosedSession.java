@@ -5,10 +5,8 @@ import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Context;
-import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.function.Consumer;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClosedSession implements Session {
     private final Context context;
-    private final Caller caller;
+    private final Repeats caller;
 
     /** Null once it has ended. */
     private @Nullable Remains remains;
@@ -34,14 +32,15 @@ public final class ClosedSession implements Session {
             Opening opening,
             Caller caller) {
         this.context = context;
-        this.caller = caller;
+        this.caller = new Repeats(context, this, caller);
         Remains found = part == null ? null : Remains.find(part, port, operation, client);
         if (found == null || found.supersedes(opening)) {
             tellClosed();
         } else {
             remains = found;
             tell(listener -> listener.joined(found.generation()));
-            tell(listener -> listener.opened(found.operation(), found.nextSeq(), found.done()));
+            tell(listener -> listener.opened(
+                    found.operation(), found.ledger().nextSeq(), found.ledger().done()));
         }
     }
 
@@ -57,16 +56,13 @@ public final class ClosedSession implements Session {
 
     @Override
     public void recall(long seq) {
-        Effect.Use outcome = outcome(seq);
-        if (outcome != null) {
-            answer(seq, outcome);
-        }
+        answer(seq, Repeats.ANY_VALUE);
     }
 
     /** A later one is not saved, and does not keep the repeats that come with it from their answers. */
     @Override
     public void done(long seq) {
-        if (remains != null && seq <= remains.done()) {
+        if (remains != null && seq <= remains.ledger().done()) {
             tell(listener -> listener.doneSaved(seq));
         }
     }
@@ -79,6 +75,7 @@ public final class ClosedSession implements Session {
     @Override
     public void close() {
         remains = null;
+        caller.close();
     }
 
     @Override
@@ -105,36 +102,14 @@ public final class ClosedSession implements Session {
         if (remains != null && remains.operation() != operation) {
             end();
         }
-        Effect.Use outcome = outcome(seq);
-        if (outcome != null && outcome.fingerprint() != LiveEnd.fingerprint(value)) {
-            tell(listener -> listener.rejected(seq, Problem.CONFLICT, "seq " + seq + " was used with another value"));
-        } else if (outcome != null) {
-            answer(seq, outcome);
-        }
+        answer(seq, LiveEnd.fingerprint(value));
     }
 
-    /** Null if there is none, which the caller has then been told. */
-    private Effect.@Nullable Use outcome(long seq) {
-        Remains kept = remains;
-        if (kept == null || seq >= kept.nextSeq()) {
+    private void answer(long seq, long fingerprint) {
+        if (remains == null || seq >= remains.ledger().nextSeq()) {
             end();
-            return null;
-        }
-        if (seq <= kept.done()) {
-            tell(listener -> listener.rejected(
-                    seq, Problem.GONE, "seq " + seq + " is at or below the client's done, " + kept.done()));
-            return null;
-        }
-        return kept.outcomes().apply(seq);
-    }
-
-    private void answer(long seq, Effect.Use outcome) {
-        String refusal = outcome.refusal();
-        if (refusal == null) {
-            tell(listener ->
-                    listener.completed(seq, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value()));
         } else {
-            tell(listener -> listener.refused(seq, refusal));
+            caller.add(remains.ledger(), seq, fingerprint, Repeats.Conflict.REJECT);
         }
     }
 
@@ -150,6 +125,7 @@ public final class ClosedSession implements Session {
     }
 
     private void tell(Consumer<Caller> message) {
+        caller.endRun();
         context.afterCommit(() -> message.accept(caller));
     }
 }

@@ -8,12 +8,19 @@ import dev.tidelock.model.End;
 /**
  * Counts a client's lane and kept outcomes towards its own limit, its connector's and its shard's. While it is over one
  * of them, its operations wait.
+ *
+ * <p>The outcomes of a client that keeps many and has stopped saying done are sealed, so it waits only for the disk. Those of one
+ * that does say done would be gone before they were written.
  */
-final class KeptOutcomes extends Occupant {
+final class KeptOutcomes extends Occupant.Paged {
     /** A lane with its ledger's first page and without its name. A follower needs about half of this. */
     private static final long LANE_BYTES = 1024;
 
+    private static final long QUIET_MILLIS = 100;
+
     private final ClientLane lane;
+    private boolean watched;
+    private boolean evicted;
     private long valueBytes;
     private long timeoutBytes;
 
@@ -32,6 +39,62 @@ final class KeptOutcomes extends Occupant {
             timeoutBytes = lane.ledger.timeoutBytes();
         }
         weigh(lane.ledger.heapBytes() - timeoutBytes);
+        watch();
+    }
+
+    @Override
+    public long evict() {
+        evicted = true;
+        watch();
+        return sealing().isWorthAFile(lane.ledger) ? heapBytes() : 0;
+    }
+
+    void watch() {
+        if (!watched && isHeavy()) {
+            watched = true;
+            lookLater();
+        }
+    }
+
+    private boolean isHeavy() {
+        return lane.ledger.heapBytes() > lane.part.context.host.chunks().headBytes()
+                || isOverLimit()
+                || evicted
+                || !hasRoomForTimeout();
+    }
+
+    private void lookLater() {
+        long firstSeq = lane.ledger.firstLooseSeq();
+        boolean soon = lane.ledger.hasSealed() && maySeal();
+        lane.part.context.timers.afterMillis(soon ? 0 : QUIET_MILLIS).accept(() -> look(firstSeq));
+    }
+
+    private void look(long firstSeqBefore) {
+        boolean heavy = isHeavy();
+        evicted = false;
+        if (!lane.part.isAlive() || !heavy || !sealing().isWorthAFile(lane.ledger)) {
+            watched = false;
+        } else if (lane.ledger.firstLooseSeq() == firstSeqBefore && maySeal()) {
+            sealing().sealOldest(lane.ledger, () -> {
+                watched = false;
+                if (lane.part.isAlive() && lane.port.store.holds(lane.ledger)) {
+                    weigh();
+                    reviewed();
+                    lane.sweep.schedule();
+                }
+            });
+        } else {
+            lookLater();
+        }
+    }
+
+    private Sealing sealing() {
+        return new Sealing(lane.part, () -> lane.part.isRunning() && lane.port.store.holds(lane.ledger));
+    }
+
+    /** Answers that wait for a slow client keep their items in the heap, sealed or not. */
+    private boolean maySeal() {
+        return lane.part.isRunning() && lane.sessions.stream().noneMatch(PortSession::isCongested);
     }
 
     boolean hasRoomForTimeout() {
@@ -54,6 +117,7 @@ final class KeptOutcomes extends Occupant {
 
     @Override
     protected void reviewed() {
+        watch();
         lane.refresh();
         lane.part.noteActivity();
     }

@@ -9,8 +9,8 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Context;
-import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -46,6 +46,9 @@ public final class PortSession implements Session {
 
     /** In place of the lane, if the session may only repeat. */
     private @Nullable StaleRequest stale;
+
+    /** Null until it has repeated an outcome that is on disk. From then on it is the {@link #caller}. */
+    private @Nullable Repeats repeats;
 
     private long ticket;
     private boolean pinned;
@@ -200,6 +203,9 @@ public final class PortSession implements Session {
     @Override
     public void close() {
         caller = null;
+        if (repeats != null) {
+            repeats.close();
+        }
         end();
     }
 
@@ -233,9 +239,32 @@ public final class PortSession implements Session {
         if (durable && announced) {
             context.closing.add(new Answers(seq, outcome));
         } else if (gathering == null || !gathering.extend(seq, outcome)) {
+            endGathering();
             gathering = new Answers(seq, outcome);
             context.afterCommit(gathering);
         }
+    }
+
+    /** Answers with a kept outcome, if it is of an operation with that fingerprint. */
+    void repeat(Ledger ledger, long seq, long fingerprint, Repeats.Conflict conflict) {
+        if (ledger.find(seq) instanceof Effect.Use outcome) {
+            if (Repeats.matches(outcome, fingerprint)) {
+                answer(seq, outcome, false);
+            } else {
+                tellCounted(listener -> conflict.answer(listener, seq));
+            }
+        } else if (caller != null) {
+            if (repeats == null) {
+                repeats = new Repeats(context, this, caller);
+                caller = repeats;
+            }
+            gathering = null;
+            repeats.add(ledger, seq, fingerprint, conflict);
+        }
+    }
+
+    boolean isCongested() {
+        return caller != null && caller.isCongested();
     }
 
     void reject(long seq, Problem problem, String message) {
@@ -259,7 +288,7 @@ public final class PortSession implements Session {
     }
 
     void tell(boolean urgent, Consumer<Caller> message) {
-        gathering = null;
+        endGathering();
         context.afterCommit(urgent, () -> {
             if (caller != null) {
                 message.accept(caller);
@@ -267,8 +296,15 @@ public final class PortSession implements Session {
         });
     }
 
-    private void tellCounted(Consumer<Caller> answer) {
+    private void endGathering() {
         gathering = null;
+        if (repeats != null) {
+            repeats.endRun();
+        }
+    }
+
+    private void tellCounted(Consumer<Caller> answer) {
+        endGathering();
         context.untoldAnswers++;
         context.afterCommit(() -> {
             context.untoldAnswers--;
@@ -352,14 +388,7 @@ public final class PortSession implements Session {
         @Override
         public void run() {
             for (int index = 0; index < outcomes.size() && caller != null; index++) {
-                Effect.Use outcome = outcomes.get(index);
-                String refusal = outcome.refusal();
-                if (refusal == null) {
-                    caller.completed(
-                            firstSeq + index, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
-                } else {
-                    caller.refused(firstSeq + index, refusal);
-                }
+                Repeats.tell(caller, firstSeq + index, outcomes.get(index));
             }
             // The session still refers to these answers, and must not keep their values alive.
             outcomes.clear();

@@ -8,26 +8,19 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a part keeps of one client at a port that no longer runs: the outcomes for {@code done < seq < nextSeq}. */
-record Remains(Operation operation, long generation, long done, long nextSeq, LongFunction<Effect.Use> outcomes) {
+/** What a part keeps of one client at a port that no longer runs. */
+record Remains(Operation operation, long generation, Ledger ledger) {
     static @Nullable Remains find(PartStore part, String port, Operation operation, String client) {
         End.Kind kind = operation == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE;
         for (EndStore stored : part.ends()) {
             End end = stored.end();
             for (Ledger ledger : end.kind() == kind && end.name().equals(port) ? stored.ledgers() : List.<Ledger>of()) {
                 if (ledger.client().equals(client)) {
-                    return new Remains(
-                            operation,
-                            stored.generations().of(ledger.lane()),
-                            ledger.done(),
-                            ledger.nextSeq(),
-                            ledger::outcome);
+                    return new Remains(operation, stored.generations().of(ledger.lane()), ledger);
                 }
             }
         }
@@ -36,15 +29,8 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
             if (orphan.kind() == kind && orphan.name().equals(port)) {
                 RecordReader.readInto(0, orphan.state(), reader);
             }
-            if (reader.added != null) {
-                long first = reader.added.done() + 1;
-                List<Effect.Use> kept = reader.outcomes;
-                return new Remains(
-                        operation,
-                        reader.generation,
-                        first - 1,
-                        first + kept.size(),
-                        seq -> kept.get((int) (seq - first)));
+            if (reader.ledger != null) {
+                return new Remains(operation, reader.generation, reader.ledger);
             }
         }
         return null;
@@ -58,8 +44,7 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
     /** Picks one client's effects from those that describe a port. */
     private static final class Reader implements Consumer<Effect> {
         private final String client;
-        private final List<Effect.Use> outcomes = new ArrayList<>();
-        private Effect.@Nullable AddClient added;
+        private @Nullable Ledger ledger;
         private long generation = Opening.FIRST_GENERATION;
 
         Reader(String client) {
@@ -68,12 +53,16 @@ record Remains(Operation operation, long generation, long done, long nextSeq, Lo
 
         @Override
         public void accept(Effect effect) {
-            if (effect instanceof Effect.AddClient add && add.name().equals(client)) {
-                added = add;
-            } else if (effect instanceof Effect.Use use && added != null && use.lane() == added.lane()) {
-                outcomes.add(use);
-            } else if (effect instanceof Effect.Generation known && added != null && known.lane() == added.lane()) {
-                generation = known.generation();
+            if (ledger == null) {
+                ledger = effect instanceof Effect.AddClient add && add.name().equals(client) ? new Ledger(add) : null;
+                return;
+            }
+            switch (effect) {
+                case Effect.Use use when use.lane() == ledger.lane() -> ledger.settle(use);
+                case Effect.TakeSealed take when take.lane() == ledger.lane() -> ledger.settle(take);
+                case Effect.AppendOutcomes run when run.lane() == ledger.lane() -> ledger.settle(run);
+                case Effect.Generation known when known.lane() == ledger.lane() -> generation = known.generation();
+                default -> {}
             }
         }
     }

@@ -12,14 +12,17 @@ record StaleRequest(PortSession session, ClientLane lane) {
     void answer(End.Kind kind, long seq, long fingerprint) {
         lane.whenDecided(seq, () -> {
             Ledger ledger = lane.ledger;
-            boolean repeats = kind == lane.end.kind()
-                    && seq < ledger.nextSeq()
-                    && (seq <= ledger.done() || ledger.outcome(seq).fingerprint() == fingerprint);
-            if (repeats) {
+            if (kind != lane.end.kind() || seq >= ledger.nextSeq()) {
+                dismiss();
+            } else if (seq <= ledger.done()) {
                 Admission.recall(ledger, session, seq);
             } else {
-                Generations.dismiss(session, lane.port.generations.of(ledger.client()));
+                session.repeat(ledger, seq, fingerprint, (_, _) -> dismiss());
             }
         });
+    }
+
+    private void dismiss() {
+        Generations.dismiss(session, lane.port.generations.of(lane.ledger.client()));
     }
 }

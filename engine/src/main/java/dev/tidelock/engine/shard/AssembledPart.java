@@ -17,8 +17,8 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
-import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -56,7 +56,7 @@ final class AssembledPart {
         this.store = live.store;
         this.quarters = quarters;
         this.ended = store.stage() == Stage.DISCARDED;
-        this.endedBytes = ended ? Spill.leastHeapBytes(store) : 0;
+        this.endedBytes = ended ? Weight.ofEnded(store) : 0;
         this.asleep = !ended && !quarters.admit(store.part());
         if (!asleep && !ended) {
             addRegions();

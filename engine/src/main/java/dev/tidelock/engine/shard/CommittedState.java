@@ -61,7 +61,7 @@ public final class CommittedState implements ShardState {
 
     public static ShardState restore(InputStream snapshot, Overflow overflow, ChunkSink sink) throws IOException {
         Spill spill = new Spill(overflow);
-        return new CommittedState(Store.readFrom(snapshot, spill), spill, sink);
+        return new CommittedState(Store.readFrom(snapshot, spill, sink), spill, sink);
     }
 
     @Override
@@ -77,10 +77,7 @@ public final class CommittedState implements ShardState {
     }
 
     private void applyEffect(Effect effect) {
-        if (effect instanceof Effect.Seal seal) {
-            sink.save(seal.chunk(), store.itemsOf(seal));
-        }
-        store.apply(effect);
+        store.apply(effect, sink);
     }
 
     @Override
@@ -141,7 +138,7 @@ public final class CommittedState implements ShardState {
 
     @Override
     public Loader load() {
-        var reader = new BackupReader(store.shard(), spill);
+        var reader = new BackupReader(store.shard(), spill, sink);
         return new Loader() {
             @Override
             public void add(ByteString piece) throws IOException {

@@ -46,7 +46,9 @@ record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger, lo
     public long read(long seq, Sink sink) {
         long next = Math.max(seq, ledger.done() + 1);
         for (; next < ledger.nextSeq() && sink.hasRoom(); next++) {
-            Effect.Use outcome = ledger.outcome(next);
+            if (!(ledger.find(next) instanceof Effect.Use outcome)) {
+                return ON_DISK;
+            }
             Value value = outcome.value();
             if (outcome.refusal() == null && value != null) {
                 sink.completed(next, outcome.step(), Journal.isNegotiated(outcome.step()), value);

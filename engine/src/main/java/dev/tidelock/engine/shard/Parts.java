@@ -31,26 +31,24 @@ import dev.tidelock.engine.part.Whereabouts;
 import dev.tidelock.engine.port.ClosedSession;
 import dev.tidelock.engine.port.ParkedSessions;
 import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.port.Sealing;
 import dev.tidelock.engine.proto.Messages;
-import dev.tidelock.engine.store.Bundling;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
-import dev.tidelock.engine.store.Spill;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.engine.store.Weight;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -62,11 +60,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     /** Up to this much, a stopped part's outcomes are cheaper to keep alone than with the part. */
     private static final long LIGHT_BYTES = 256 << 10;
 
-    /** How much of ended parts' outcomes is bundled for one commit. */
-    private static final long BUNDLED_BYTES = 512 << 10;
-
-    private record Unbundled(AssembledPart part, Bundling rest) {}
-
     final Context context;
     private final Budget budget;
     private final Quarters quarters;
@@ -75,7 +68,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private final ParkedSessions parked;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
-    private final Queue<Unbundled> unbundled = new ArrayDeque<>();
 
     Parts(Store store, long term, long nowNanos, Quarters quarters) {
         this.quarters = quarters;
@@ -448,36 +440,15 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         byConnector
                 .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())
                 .add(part);
-        if (part.ended && !store.ends().isEmpty()) {
-            if (unbundled.isEmpty()) {
-                context.timers.after(0, this::bundleSome);
-            }
-            unbundled.add(new Unbundled(part, new Bundling(store)));
+        if (part.ended) {
+            // Nobody can say done to it, so its outcomes must not keep their room for good.
+            new Sealing(part.live, () -> parts.get(part.live.deployment()) == part).sealAll(() -> {
+                long before = part.endedBytes;
+                part.endedBytes = Weight.ofEnded(store);
+                budget.countEnded(part.endedBytes - before);
+            });
         }
         return part;
-    }
-
-    /** Nobody can say done to a part that has ended, so its outcomes must not keep their room for good. */
-    private void bundleSome() {
-        for (long bytes = 0; bytes < BUNDLED_BYTES && !unbundled.isEmpty(); ) {
-            AssembledPart part = unbundled.element().part();
-            boolean present = parts.get(part.live.deployment()) == part;
-            Effect.Bundle bundle = present ? unbundled.element().rest().next() : null;
-            if (bundle != null) {
-                part.live.write(bundle);
-                bytes += bundle.packed().size();
-                continue;
-            }
-            unbundled.remove();
-            if (present) {
-                long before = part.endedBytes;
-                part.endedBytes = Spill.leastHeapBytes(part.store);
-                budget.countEnded(part.endedBytes - before);
-            }
-        }
-        if (!unbundled.isEmpty()) {
-            context.afterCommit(() -> context.timers.after(0, this::bundleSome));
-        }
     }
 
     private List<AssembledPart> alive() {

@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,12 +21,14 @@ public final class BackupReader {
 
     private final Store store;
     private final Spill spill;
+    private final ChunkSink sink;
     private final List<Value> values = new ArrayList<>();
     private ByteString unread = ByteString.EMPTY;
     private boolean begun;
     private boolean ended;
 
-    public BackupReader(int shard, Spill spill) {
+    public BackupReader(int shard, Spill spill, ChunkSink sink) {
+        this.sink = sink;
         this.store = new Store(shard);
         this.spill = spill;
     }
@@ -66,7 +69,7 @@ public final class BackupReader {
             if (unread.size() - start < length) {
                 return;
             }
-            RecordReader.readNext(unread.substring(start, start + length), values, store::apply);
+            RecordReader.readNext(unread.substring(start, start + length), values, effect -> store.apply(effect, sink));
             spill.review(store, length);
             unread = unread.substring(start + length);
             ended = length == 0;

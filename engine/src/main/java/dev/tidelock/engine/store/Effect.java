@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * order, and a {@code lane} numbers a client within its port.
  */
 public sealed interface Effect {
+    /** The files that it brings into a state without making them, so that a copy must have got them by another way. */
+    default List<Chunk> chunks() {
+        return List.of();
+    }
+
     record Select(long deployment) implements Effect {}
 
     /** Adds and selects a part whose ends are all empty. {@code json} is {@code part} as it is stored. */
@@ -33,10 +38,14 @@ public sealed interface Effect {
      */
     record Locate(int origin, int moves, int shard, int other) implements Effect {}
 
-    /** Keeps the stock of a port that this deployment no longer has. */
-    record Orphan(End.Kind kind, String name, long items, Value packed) implements Effect {
-        public Orphan(End.Kind kind, String name, long items, ByteString state) {
-            this(kind, name, items, new Value(state, true));
+    /**
+     * Keeps the stock of a port that this deployment no longer has.
+     *
+     * @param chunks those that the packed effects list
+     */
+    record Orphan(End.Kind kind, String name, long items, Value packed, List<Chunk> chunks) implements Effect {
+        public Orphan(End.Kind kind, String name, long items, ByteString state, List<Chunk> chunks) {
+            this(kind, name, items, new Value(state, true), chunks);
         }
 
         /** It may have to be read from the {@link dev.tidelock.engine.Overflow}. */
@@ -46,10 +55,8 @@ public sealed interface Effect {
     }
 
     /**
-     * Replaces a client's oldest loose outcomes, in a part that has ended, by one value that can be kept on disk.
+     * Only release 0.3 wrote it, for the oldest outcomes of a part that had ended. Each copy makes a chunk of it.
      *
-     * @param items how many of them have an item
-     * @param heapBytes what they take of the heap when loose
      * @param packed a record of their {@link Use}s
      */
     record Bundle(int end, int lane, long firstSeq, long lastSeq, long items, long heapBytes, Value packed)
@@ -126,6 +133,25 @@ public sealed interface Effect {
             @Nullable Value value,
             @Nullable String refusal) implements Effect {}
 
+    /** As a take's {@link Use}, with the item at that index of a chunk. So a backlog is not logged again as it drains. */
+    record TakeSealed(int end, int lane, long step, Chunk chunk, int index) implements Effect {
+        @Override
+        public List<Chunk> chunks() {
+            return List.of(chunk);
+        }
+    }
+
+    /** A client's oldest {@code count} loose outcomes become this chunk, which each copy writes from its own memory. */
+    record SealOutcomes(int end, int lane, int count, Chunk chunk) implements Effect {}
+
+    /** Settles a client's next operations with these outcomes, leaving out the first {@code skip}. */
+    record AppendOutcomes(int end, int lane, OutcomeChunk outcomes, int skip) implements Effect {
+        @Override
+        public List<Chunk> chunks() {
+            return outcomes.chunks();
+        }
+    }
+
     /** Empties a buffer; its next item will have the number {@code index}. */
     record Restart(int end, long index) implements Effect {}
 
@@ -136,7 +162,12 @@ public sealed interface Effect {
     record Seal(int end, long first, Chunk chunk) implements Effect {}
 
     /** Adds {@code count} of a chunk's items to a buffer, leaving out the first {@code skip}. The file must come by another way. */
-    record AppendChunk(int end, Chunk chunk, int skip, int count) implements Effect {}
+    record AppendChunk(int end, Chunk chunk, int skip, int count) implements Effect {
+        @Override
+        public List<Chunk> chunks() {
+            return List.of(chunk);
+        }
+    }
 
     /** A buffer's undated items, but for the last {@code newer}, began to come at this time by their leader's clock. */
     record Stamp(int end, long newer, long epochMillis) implements Effect {}

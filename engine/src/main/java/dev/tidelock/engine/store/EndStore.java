@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Collection;
@@ -48,6 +49,12 @@ public final class EndStore {
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(work));
         ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(work)));
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
+    }
+
+    /** Those that its items and its clients' outcomes lie in. It may give one more than once. */
+    public void forEachChunk(Consumer<Chunk> work) {
+        items.forEachChunk(work);
+        ledgers().forEach(ledger -> ledger.forEachChunk(work));
     }
 
     public End end() {
@@ -116,14 +123,9 @@ public final class EndStore {
 
     /** Gives the effects that rebuild this end, with a buffer's items numbered from {@code firstIndex}. */
     public void describe(long firstIndex, Consumer<Effect> out) {
-        describe(firstIndex, false, out);
-    }
-
-    /** @param bundled whether bundles stay as they are, which they may only in a part that has ended */
-    void describe(long firstIndex, boolean bundled, Consumer<Effect> out) {
         switch (end.kind()) {
             case PUT, TAKE -> {
-                ledgers().forEach(ledger -> describeOutcomes(ledger, bundled, out));
+                ledgers().forEach(ledger -> ledger.describe(out));
                 describeRequestsAndGenerations(out);
             }
             case PUSH, POP -> {
@@ -139,20 +141,7 @@ public final class EndStore {
 
     /** A port's {@link dev.tidelock.engine.Portion#STOCK}. A client that has settled nothing may yet go, so it is left out. */
     public void describeOutcomes(Consumer<Effect> out) {
-        ledgers().stream()
-                .filter(ledger -> ledger.nextSeq() > 1)
-                .forEach(ledger -> describeOutcomes(ledger, false, out));
-    }
-
-    private void describeOutcomes(Ledger ledger, boolean bundled, Consumer<Effect> out) {
-        long lastLeftOut = bundled ? ledger.nextSeq() - 1 - ledger.looseOutcomes() : ledger.done();
-        out.accept(new Effect.AddClient(index, ledger.lane(), ledger.client(), lastLeftOut));
-        if (bundled) {
-            ledger.bundles().forEach(out);
-        }
-        for (long seq = lastLeftOut + 1; seq < ledger.nextSeq(); seq++) {
-            out.accept(ledger.outcome(seq));
-        }
+        ledgers().stream().filter(ledger -> ledger.nextSeq() > 1).forEach(ledger -> ledger.describe(out));
     }
 
     /** A port's {@link dev.tidelock.engine.Portion#CLIENTS}. */

@@ -176,6 +176,15 @@ public final class Items {
         return ringAt(index).at(index);
     }
 
+    /** The take of the first item as a reference, or null if that item is loose. */
+    public Effect.@Nullable TakeSealed referToFirst(Effect.Use take) {
+        Segment first = segments == null ? null : segments.element();
+        return first == null || first.isLoose()
+                ? null
+                : new Effect.TakeSealed(
+                        take.end(), take.lane(), take.step(), first.chunk(), (int) (first.start() - first.origin));
+    }
+
     /** See {@link #looseEnd}. */
     public List<Value> copyOfLoose(long from, long to) {
         return copy(ringAt(from), from, to);

@@ -4,16 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's kept outcomes and saved requests at one port. The outcomes lie in pages, because an object for each would be most of what the
- * collector has to copy.
+ * collector has to copy. Those are the <i>loose</i> ones. Older ones may be sealed in chunks, which applying a record never reads.
  */
 public final class Ledger {
     /** The reason of a refusal that no step has made. */
@@ -28,10 +31,10 @@ public final class Ledger {
     private static final int REFUSAL_BYTES = 80;
 
     private static final class Page {
-        /** Each outcome's step, and then its fingerprint. Null while all are 0, as those of takes that timed out are. */
+        /** Each outcome's step, and then its fingerprint or its index in a chunk. Null while all are 0, as those of takes that timed out are. */
         long @Nullable [] numbers;
 
-        /** Nothing for a put, a take's {@link Value}, {@link #TIMEOUT}, or the whole {@link Effect.Use} of another refusal. */
+        /** Nothing for a put, a take's {@link Value} or {@link Chunk}, {@link #TIMEOUT}, or the whole {@link Effect.Use} of another refusal. */
         final @Nullable Object[] contents = new Object[PAGE_OUTCOMES];
 
         /** Spares a page that is forgotten whole a look at each of its values. */
@@ -50,8 +53,11 @@ public final class Ledger {
     /** The page of {@link #nextSeq}, if it has been made. */
     private @Nullable Page open;
 
-    /** Null unless the part has ended. They hold the outcomes up to {@link #done}, and the pages hold the loose ones. */
-    private @Nullable Bundles bundles;
+    /** Null in place of empty. They are the outcomes up to {@link #done}, and the pages hold the loose ones. */
+    private @Nullable SealedOutcomes sealed;
+
+    /** No loose outcome after this one refers to a chunk. */
+    private long lastReferringSeq;
 
     private long done;
     private long nextSeq;
@@ -61,6 +67,11 @@ public final class Ledger {
 
     /** Null until a request is saved, which at most ports is never. */
     private @Nullable SavedRequests saved;
+
+    /** One that is no part of a store. */
+    public Ledger(Effect.AddClient client) {
+        this(client.end(), client.lane(), client.name(), client.done(), new Sharing());
+    }
 
     Ledger(int end, int lane, String client, long done, Sharing sharing) {
         this.sharing = sharing;
@@ -72,7 +83,7 @@ public final class Ledger {
         this.pages = new Ring<>(nextSeq / PAGE_OUTCOMES);
     }
 
-    int end() {
+    public int end() {
         return end;
     }
 
@@ -85,7 +96,7 @@ public final class Ledger {
     }
 
     public long done() {
-        return bundles == null ? done : bundles.firstSeq() - 1;
+        return sealed == null ? done : sealed.done();
     }
 
     /** The first operation that is not settled. */
@@ -93,10 +104,16 @@ public final class Ledger {
         return nextSeq;
     }
 
+    /** Of an outcome that is loose, and has its item in the heap. */
     public Effect.Use outcome(long seq) {
+        return (Effect.Use) find(seq);
+    }
+
+    /** A kept outcome as a {@link Effect.Use} or a {@link Effect.TakeSealed}, or else the {@link Effect.AppendOutcomes} that begins with it. */
+    public Effect find(long seq) {
         checkArgument(seq > done() && seq < nextSeq, "outcome %s is not kept", seq);
         if (seq <= done) {
-            return requireNonNull(bundles).outcome(seq);
+            return requireNonNull(sealed).from(seq);
         }
         Page page = pageOf(seq);
         int place = placeOf(seq);
@@ -105,6 +122,7 @@ public final class Ledger {
         long fingerprint = page.numbers == null ? 0 : page.numbers[2 * place + 1];
         return switch (content) {
             case Effect.Use refusal -> refusal;
+            case Chunk chunk -> new Effect.TakeSealed(end, lane, step, chunk, (int) fingerprint);
             case String reason -> new Effect.Use(end, lane, step, fingerprint, null, reason);
             case null, default -> new Effect.Use(end, lane, step, fingerprint, (Value) content, null);
         };
@@ -115,37 +133,85 @@ public final class Ledger {
         return keptBytes;
     }
 
-    /** What the kept outcomes take of the heap, if all are loose and no value is shared. */
+    /**
+     * What the loose outcomes take of the heap, if no value is shared. An item that lies in a chunk counts with that chunk's mean
+     * size, because the answer that carries it may still be on its way.
+     */
     public long heapBytes() {
-        return bundles == null
-                ? heapBytes
-                : heapBytes
-                        + bundles().stream().mapToLong(Effect.Bundle::heapBytes).sum();
+        return heapBytes;
     }
 
-    long looseHeapBytesThrough(long lastSeq) {
-        long bytes = 0;
-        for (long seq = done + 1; seq <= lastSeq; seq++) {
+    public long firstLooseSeq() {
+        return done + 1;
+    }
+
+    public boolean hasSealed() {
+        return sealed != null;
+    }
+
+    /** Of the chunks that it lists, each in full, though a buffer or another client may list them too. It visits its outcomes. */
+    public long diskBytes() {
+        Set<Chunk> chunks = new HashSet<>();
+        forEachChunk(chunks::add);
+        return chunks.stream().mapToLong(Chunk::itemBytes).sum();
+    }
+
+    /** The fewest of the oldest loose outcomes that take so much of the heap, or else all. */
+    public List<Effect> oldestLoose(long leastBytes) {
+        int count = 0;
+        for (long seq = done + 1, bytes = 0; seq < nextSeq && bytes < leastBytes; seq++, count++) {
             bytes += heapBytes(pageOf(seq).contents[placeOf(seq)]);
         }
-        return bytes;
+        return loose(count);
     }
 
-    long looseOutcomes() {
-        return nextSeq - 1 - done;
+    List<Effect> loose(int count) {
+        return LongStream.rangeClosed(done + 1, done + count)
+                .mapToObj(this::find)
+                .toList();
     }
 
-    Collection<Effect.Bundle> bundles() {
-        return bundles == null ? List.of() : bundles.all();
+    void seal(int count, Chunk chunk) {
+        sealFrom(done + 1, OutcomeChunk.of(chunk, loose(count)));
     }
 
-    /** Its outcomes are the oldest loose ones, or this ledger is being rebuilt and begins after them. */
-    void bundle(Effect.Bundle bundle) {
-        dropLooseThrough(bundle.lastSeq());
-        if (bundles == null) {
-            bundles = new Bundles();
+    /** They are the oldest loose outcomes, or this ledger is being rebuilt from {@link Effect.Bundle}s and begins after them. */
+    void sealFrom(long firstSeq, OutcomeChunk outcomes) {
+        long lastSeq = firstSeq + outcomes.count() - 1;
+        dropLooseThrough(lastSeq);
+        sealedAfter(firstSeq - 1).add(lastSeq, outcomes);
+    }
+
+    private SealedOutcomes sealedAfter(long seq) {
+        if (sealed == null) {
+            sealed = new SealedOutcomes(end, lane, seq);
         }
-        bundles.add(bundle);
+        return sealed;
+    }
+
+    private List<Effect.AppendOutcomes> describeSealed() {
+        return sealed == null ? List.of() : sealed.describe();
+    }
+
+    /** Gives the effects that rebuild the client with its outcomes. */
+    void describe(Consumer<Effect> out) {
+        out.accept(new Effect.AddClient(end, lane, client, done()));
+        describeSealed().forEach(out);
+        for (long seq = done + 1; seq < nextSeq; seq++) {
+            out.accept(find(seq));
+        }
+    }
+
+    /** It may give a chunk more than once. */
+    void forEachChunk(Consumer<Chunk> action) {
+        describeSealed().forEach(run -> run.chunks().forEach(action));
+        Chunk last = null;
+        for (long seq = done + 1; seq <= lastReferringSeq; seq++) {
+            if (pageOf(seq).contents[placeOf(seq)] instanceof Chunk chunk && !chunk.equals(last)) {
+                action.accept(chunk);
+                last = chunk;
+            }
+        }
     }
 
     /** The part of {@link #heapBytes} that is for refusals of requests that timed out. */
@@ -203,14 +269,34 @@ public final class Ledger {
     }
 
     long keptItems() {
-        long items = bundles().stream().mapToLong(Effect.Bundle::items).sum();
+        long items = describeSealed().stream()
+                .mapToLong(run -> run.outcomes().itemsFrom(run.skip()))
+                .sum();
         for (long seq = done + 1; seq < nextSeq; seq++) {
-            items += outcome(seq).value() == null ? 0 : 1;
+            items += find(seq) instanceof Effect.Use use && use.value() == null ? 0 : 1;
         }
         return items;
     }
 
-    void settle(Effect.Use outcome) {
+    /** Only before any loose outcome. */
+    public void settle(Effect.AppendOutcomes run) {
+        checkState(done + 1 == nextSeq, "sealed outcomes cannot follow loose ones");
+        nextSeq += run.outcomes().count() - run.skip();
+        sealedAfter(done).add(nextSeq - 1, run.outcomes());
+        done = nextSeq - 1;
+        dropLooseThrough(done);
+    }
+
+    public void settle(Effect.TakeSealed take) {
+        lastReferringSeq = nextSeq;
+        settle(take.step(), take.index(), take.chunk());
+    }
+
+    public void settle(Effect.Use outcome) {
+        settle(outcome.step(), outcome.fingerprint(), content(outcome));
+    }
+
+    private void settle(long step, long number, @Nullable Object content) {
         Page page = open;
         if (page == null) {
             page = new Page();
@@ -221,12 +307,12 @@ public final class Ledger {
         if (place == PAGE_OUTCOMES - 1) {
             open = null;
         }
-        if (outcome.step() != 0 || outcome.fingerprint() != 0) {
+        if (step != 0 || number != 0) {
             page.numbers = page.numbers == null ? new long[2 * PAGE_OUTCOMES] : page.numbers;
-            page.numbers[2 * place] = outcome.step();
-            page.numbers[2 * place + 1] = outcome.fingerprint();
+            page.numbers[2 * place] = step;
+            page.numbers[2 * place + 1] = number;
         }
-        page.contents[place] = content(outcome);
+        page.contents[place] = content;
         count(page, page.contents[place], 1);
         if (page.contents[place] instanceof Value value) {
             sharing.added(value);
@@ -236,10 +322,10 @@ public final class Ledger {
         }
     }
 
-    /** A part that has ended forgets a client's outcomes all at once, if at all. */
     void forgetThrough(long lastSeq) {
-        if (lastSeq >= done) {
-            bundles = null;
+        if (sealed != null) {
+            sealed.forgetThrough(lastSeq);
+            sealed = sealed.isEmpty() ? null : sealed;
         }
         dropLooseThrough(lastSeq);
     }
@@ -303,11 +389,14 @@ public final class Ledger {
         if (content instanceof Effect.Use use && use.refusal() != null) {
             return REFUSAL_BYTES + use.refusal().length() + heapBytes(use.value());
         }
-        return OUTCOME_BYTES + (content instanceof Value value ? value.heapBytes() : 0);
+        return OUTCOME_BYTES + (content instanceof Value value ? value.heapBytes() : bytes(content));
     }
 
     private static int bytes(@Nullable Object content) {
         Object item = content instanceof Effect.Use refusal ? refusal.value() : content;
-        return item instanceof Value value ? value.size() : 0;
+        if (item instanceof Value value) {
+            return value.size();
+        }
+        return item instanceof Chunk chunk ? chunk.itemBytes() / chunk.count() : 0;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Json;
@@ -168,6 +169,12 @@ public final class PartStore {
         return orphans;
     }
 
+    /** All that it lists. It may give one more than once. */
+    public void forEachChunk(Consumer<Chunk> work) {
+        ends.forEach(end -> end.forEachChunk(work));
+        orphans.forEach(orphan -> orphan.chunks().forEach(work));
+    }
+
     /** Whether the round is later than every round of its coordinator that was ever prepared here. */
     public boolean isAboveMark(RoundId round) {
         RoundId mark = mark(round);
@@ -177,6 +184,8 @@ public final class PartStore {
     void apply(Effect effect) {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
+            case Effect.TakeSealed take ->
+                ends.get(take.end()).ledger(take.lane()).settle(take);
             case Effect.SaveAt saving -> {
                 Part listed = part().savingAt(saving.ports());
                 define(new Effect.Install(listed, Json.write(listed)));
@@ -184,8 +193,10 @@ public final class PartStore {
             case Effect.Steps counted -> steps = counted.count();
             case Effect.Returns _ -> {}
             case Effect.Done done -> ends.get(done.end()).ledger(done.lane()).forgetThrough(done.seq());
-            case Effect.Bundle bundle ->
-                ends.get(bundle.end()).ledger(bundle.lane()).bundle(bundle);
+            case Effect.SealOutcomes seal ->
+                ends.get(seal.end()).ledger(seal.lane()).seal(seal.count(), seal.chunk());
+            case Effect.AppendOutcomes run ->
+                ends.get(run.end()).ledger(run.lane()).settle(run);
             case Effect.Await await ->
                 ends.get(await.end()).ledger(await.lane()).save(await);
             case Effect.Since since ->
@@ -243,19 +254,15 @@ public final class PartStore {
         out.accept(install);
         out.accept(new Effect.Enter(stage));
         locations().forEach(out);
-        describeContents(true, () -> out);
+        describeContents(() -> out);
     }
 
     /** Gives the effects that fill the part, in runs that do not depend on each other. */
     public void describeContents(Supplier<Consumer<Effect>> runs) {
-        describeContents(false, runs);
-    }
-
-    private void describeContents(boolean bundled, Supplier<Consumer<Effect>> runs) {
         Set<Items> described = new HashSet<>();
         for (EndStore end : ends) {
             if (described.add(end.items())) {
-                end.describe(end.items().start(), bundled, runs.get());
+                end.describe(end.items().start(), runs.get());
             }
         }
         Consumer<Effect> out = runs.get();

@@ -27,6 +27,7 @@ public final class RecordReader {
     private final List<Value> values;
     private final UnaryOperator<Value> replace;
     private long lastStep;
+    private @Nullable Chunk lastChunk;
 
     private RecordReader(ByteString record, int end, List<Value> values, UnaryOperator<Value> replace) {
         this.in = record.newCodedInput();
@@ -79,6 +80,12 @@ public final class RecordReader {
         int tag = small();
         return switch (tag) {
             case Format.USE -> use();
+            case Format.TAKE_SEALED -> take(chunk());
+            case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
+            case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());
+            case Format.APPEND_OUTCOMES ->
+                new Effect.AppendOutcomes(
+                        end(), small(), new OutcomeChunk(chunk(), small(), in.readBytes(), list(this::chunk)), small());
             case Format.SELECT -> new Effect.Select(number());
             case Format.SAVE_AT -> new Effect.SaveAt(list(in::readString));
             case Format.STEPS -> new Effect.Steps(number());
@@ -127,10 +134,22 @@ public final class RecordReader {
             case Format.REMOVE -> new Effect.Remove();
             case Format.BUNDLE ->
                 new Effect.Bundle(end(), small(), number(), number(), number(), number(), requireNonNull(value()));
-            case Format.ORPHAN ->
-                new Effect.Orphan(End.Kind.valueOf(in.readString()), in.readString(), number(), in.readBytes());
+            case Format.ORPHAN, Format.ORPHAN_WITH_CHUNKS ->
+                new Effect.Orphan(
+                        End.Kind.valueOf(in.readString()),
+                        in.readString(),
+                        number(),
+                        in.readBytes(),
+                        tag == Format.ORPHAN ? List.of() : list(this::chunk));
             default -> throw new IOException("a record has the unknown effect " + tag);
         };
+    }
+
+    private Effect.TakeSealed take(Chunk chunk) throws IOException {
+        var take = new Effect.TakeSealed(end(), small(), lastStep + number(), chunk, small());
+        lastChunk = chunk;
+        lastStep = take.step();
+        return take;
     }
 
     private Chunk chunk() throws IOException {

@@ -19,6 +19,7 @@ public final class RecordWriter {
     private int valuesWritten;
     private boolean series;
     private long lastStep;
+    private @Nullable Chunk lastChunk;
     private boolean empty = true;
 
     /** A writer whose records refer to the {@linkplain Value#isShared shared} values of those before them. */
@@ -62,6 +63,7 @@ public final class RecordWriter {
             values = new IdentityHashMap<>(values.size());
         }
         lastStep = 0;
+        lastChunk = null;
         empty = true;
         return record;
     }
@@ -71,6 +73,19 @@ public final class RecordWriter {
             case Effect.Use use -> {
                 number(Format.USE);
                 use(use);
+            }
+            case Effect.TakeSealed take -> take(take);
+            case Effect.SealOutcomes seal -> {
+                numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
+                chunk(seal.chunk());
+            }
+            case Effect.AppendOutcomes(int end, int lane, OutcomeChunk outcomes, int skip) -> {
+                numbers(Format.APPEND_OUTCOMES, end, lane);
+                chunk(outcomes.chunk());
+                numbers(outcomes.count());
+                bytes.writeBytes(outcomes.withItems());
+                chunks(outcomes.sources());
+                numbers(skip);
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
             case Effect.SaveAt saving -> {
@@ -179,12 +194,37 @@ public final class RecordWriter {
                 value(bundle.packed());
             }
             case Effect.Orphan orphan -> {
-                numbers(Format.ORPHAN);
+                numbers(orphan.chunks().isEmpty() ? Format.ORPHAN : Format.ORPHAN_WITH_CHUNKS);
                 out.writeStringNoTag(orphan.kind().name());
                 out.writeStringNoTag(orphan.name());
                 numbers(orphan.items());
                 bytes.writeBytes(orphan.state());
+                if (!orphan.chunks().isEmpty()) {
+                    chunks(orphan.chunks());
+                }
             }
+        }
+    }
+
+    private void take(Effect.TakeSealed take) throws IOException {
+        if (take.chunk().equals(lastChunk)) {
+            number(Format.TAKE_FROM_SAME_CHUNK);
+        } else {
+            number(Format.TAKE_SEALED);
+            chunk(take.chunk());
+            lastChunk = take.chunk();
+        }
+        number(take.end());
+        number(take.lane());
+        number(take.step() - lastStep);
+        number(take.index());
+        lastStep = take.step();
+    }
+
+    private void chunks(List<Chunk> chunks) throws IOException {
+        number(chunks.size());
+        for (Chunk chunk : chunks) {
+            chunk(chunk);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A store as a stream: the shard's number, an empty record, then length-prefixed records up to another empty one. Its
@@ -42,17 +44,18 @@ final class Snapshots {
         out.flush();
     }
 
-    static Store read(InputStream stream, Spill spill) throws IOException {
+    static Store read(InputStream stream, Spill spill, ChunkSink sink) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(stream);
         Store store = new Store(in.readUInt32());
+        Consumer<Effect> apply = effect -> store.apply(effect, sink);
         ByteString first = in.readBytes();
         List<Value> values = new ArrayList<>();
         Map<Value, Value> known = new HashMap<>();
         for (ByteString record = first.isEmpty() ? in.readBytes() : first; !record.isEmpty(); record = in.readBytes()) {
             if (first.isEmpty()) {
-                RecordReader.readNext(record, values, store::apply);
+                RecordReader.readNext(record, values, apply);
             } else {
-                RecordReader.readReplacing(record, value -> merge(value, known), store::apply);
+                RecordReader.readReplacing(record, value -> merge(value, known), apply);
             }
             spill.review(store, record.size());
             in.resetSizeCounter();

@@ -3,11 +3,13 @@ package dev.tidelock.engine.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.Overflow;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -91,15 +93,37 @@ public final class Store {
         }
     }
 
-    /** The items that the effect, which must be the next to be applied, takes out of the heap. */
-    public List<Value> itemsOf(Effect.Seal seal) {
-        Items items = requireNonNull(selected).ends().get(seal.end()).items();
-        return items.copyOfLoose(seal.first(), seal.first() + seal.chunk().count());
+    /** Applies an effect to a copy's committed state. What it takes out of the heap goes to the sink. */
+    public void apply(Effect effect, ChunkSink sink) {
+        if (effect instanceof Effect.Seal(int end, long first, Chunk chunk)) {
+            sink.save(chunk, end(end).items().copyOfLoose(first, first + chunk.count()));
+        } else if (effect instanceof Effect.SealOutcomes seal) {
+            sink.save(
+                    seal.chunk(),
+                    OutcomeFormat.pack(end(seal.end()).ledger(seal.lane()).loose(seal.count())));
+        } else if (effect instanceof Effect.Bundle bundle) {
+            seal(bundle, sink);
+            return;
+        }
+        apply(effect);
+    }
+
+    private void seal(Effect.Bundle bundle, ChunkSink sink) {
+        List<Effect> outcomes = new ArrayList<>();
+        RecordReader.read(bundle.packed().bytes(), outcomes::add);
+        List<Value> items = OutcomeFormat.pack(outcomes);
+        Chunk chunk = ChunkFormat.describe(items, ChunkFormat.encode(items));
+        sink.saveNow(chunk, items);
+        end(bundle.end()).ledger(bundle.lane()).sealFrom(bundle.firstSeq(), OutcomeChunk.of(chunk, outcomes));
+    }
+
+    private EndStore end(int end) {
+        return requireNonNull(selected).ends().get(end);
     }
 
     public Set<Chunk> chunks() {
         Set<Chunk> chunks = new LinkedHashSet<>();
-        parts().forEach(part -> part.ends().forEach(end -> end.items().forEachChunk(chunks::add)));
+        parts().forEach(part -> part.forEachChunk(chunks::add));
         return chunks;
     }
 
@@ -115,11 +139,11 @@ public final class Store {
     }
 
     public static Store readFrom(InputStream stream) throws IOException {
-        return readFrom(stream, new Spill(Overflow.NONE));
+        return readFrom(stream, new Spill(Overflow.NONE), ChunkSink.NONE);
     }
 
-    public static Store readFrom(InputStream stream, Spill spill) throws IOException {
-        return Snapshots.read(stream, spill);
+    public static Store readFrom(InputStream stream, Spill spill, ChunkSink sink) throws IOException {
+        return Snapshots.read(stream, spill, sink);
     }
 
     void describe(Consumer<Effect> out) {

@@ -6,12 +6,20 @@ import dev.tidelock.model.Value;
 public final class Weight {
     private static final int CLIENT_BYTES = 512;
 
+    /** An end's store, and its share of the part's definition. */
+    private static final int END_BYTES = 512;
+
     private Weight() {}
 
     public static long of(Store store) {
         return store.parts().stream()
-                .mapToLong(part -> part.stage() == Stage.DISCARDED ? Spill.leastHeapBytes(part) : of(part))
+                .mapToLong(part -> part.stage() == Stage.DISCARDED ? ofEnded(part) : of(part))
                 .sum();
+    }
+
+    /** Of a part without regions. */
+    public static long ofEnded(PartStore part) {
+        return (long) END_BYTES * part.ends().size() + of(part);
     }
 
     private static long of(PartStore part) {
@@ -26,7 +34,7 @@ public final class Weight {
             Value content = end.content();
             bytes[0] += content == null ? 0 : content.heapBytes();
             for (Ledger ledger : end.ledgers()) {
-                bytes[0] += CLIENT_BYTES + ledger.heapBytes();
+                bytes[0] += CLIENT_BYTES + ledger.client().length() + ledger.heapBytes();
                 ledger.forEachSavedPut(value -> bytes[0] += value.heapBytes());
             }
         }

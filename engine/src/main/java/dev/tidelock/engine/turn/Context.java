@@ -25,6 +25,7 @@ public final class Context {
     public final Timers timers = new Timers();
 
     public final Firing firing;
+    public final ChunkCache chunks = new ChunkCache(this);
 
     /** For the answers to cancelled takes, which cost far more than the takes did. */
     public final Quota cancellations = new Quota(this);

@@ -49,7 +49,7 @@ final class Samples {
 
     static Store store(int version) {
         Store store = new Store(SHARD);
-        effects(version).forEach(store::apply);
+        effects(version).forEach(effect -> store.apply(effect, (_, _) -> {}));
         return store;
     }
 
@@ -70,6 +70,13 @@ final class Samples {
                 new Effect.Seal(POP, 0, chunk),
                 new Effect.AppendChunk(POP, chunk, 1, 1),
                 new Effect.Stamp(POP, 1, 1_800_000_000_000L),
+                new Effect.AddClient(OUT, 20, "hoarder", 4),
+                new Effect.AppendOutcomes(
+                        OUT, 20, new OutcomeChunk(chunk, 3, ByteString.copyFrom(new byte[] {5}), List.of(chunk)), 1),
+                new Effect.TakeSealed(OUT, 20, 200, chunk, 0),
+                new Effect.TakeSealed(OUT, 20, 202, chunk, 1),
+                new Effect.SealOutcomes(OUT, 20, 1, chunk),
+                new Effect.Orphan(End.Kind.TAKE, "removed", 0, ByteString.EMPTY, List.of(chunk)),
                 new Effect.Since(IN, 0, 43, -7_000_000_000L, true),
                 new Effect.Time(9_000_000_000L),
                 new Effect.Credit(PUSH, 9, 2, -1),
@@ -160,7 +167,7 @@ final class Samples {
                 new Effect.Commit(settled, 1, List.of(List.of(SHARD, 4))),
                 new Effect.Settle(settled),
                 new Effect.Commit(settled.sibling(2), 12, List.of(List.of(SHARD, 4), List.of(SHARD, 4, 6))),
-                new Effect.Orphan(End.Kind.TAKE, "retired", 0, ByteString.EMPTY),
+                new Effect.Orphan(End.Kind.TAKE, "retired", 0, ByteString.EMPTY, List.of()),
                 new Effect.Enter(Stage.FROZEN));
     }
 

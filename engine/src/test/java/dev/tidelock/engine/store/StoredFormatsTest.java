@@ -1,14 +1,20 @@
 package dev.tidelock.engine.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.Overflow;
+import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +40,7 @@ class StoredFormatsTest {
     @ParameterizedTest
     @MethodSource("versions")
     void aStoredSnapshotHasItsState(int version) throws IOException {
-        Store store = Store.readFrom(sample(version, "snapshot").newInput());
+        Store store = Store.readFrom(sample(version, "snapshot").newInput(), new Spill(Overflow.NONE), (_, _) -> {});
         assertThat(store.shard()).isEqualTo(Samples.SHARD);
         assertThat(store.stepLimit()).isEqualTo(1 << 20);
         assertThat(store.parts()).hasSize(1);
@@ -44,6 +50,20 @@ class StoredFormatsTest {
         assertThat(part.ends().get(1).ledger(0).outcome(1).value()).isEqualTo(Samples.ORDER);
         assertThat(part.ends().get(3).items().at(-1)).isEqualTo(Samples.BYTES);
         assertThat(contents(part)).isEqualTo(contents(Samples.store(version).part(2)));
+    }
+
+    @Test
+    void aStoredBundleBecomesAChunk() throws IOException {
+        Map<Chunk, List<Value>> files = new HashMap<>();
+        Store store = Store.readFrom(sample(4, "snapshot").newInput(), new Spill(Overflow.NONE), files::put)
+                .copy();
+        Ledger ledger = store.part(2).ends().get(1).ledger(9);
+        OutcomeChunk sealed = ((Effect.AppendOutcomes) ledger.find(7)).outcomes();
+
+        assertThat(List.of(ledger.done(), ledger.nextSeq(), ledger.keptItems())).containsExactly(6L, 8L, 1L);
+        assertThat(store.chunks()).isEqualTo(files.keySet());
+        assertThat(OutcomeFormat.unpack(sealed, requireNonNull(files.get(sealed.chunk()))))
+                .containsExactly(new Effect.Use(0, 0, 15, 0, Samples.BYTES, null));
     }
 
     @Test

@@ -383,6 +383,9 @@ final class PortStream extends ServerCall.Listener<Request> {
             queueRejections();
             call.sendMessage(response);
         }
+        if (session != null) {
+            session.noteClientIsBehind(!unsent.isEmpty());
+        }
         if (ended || !unsent.isEmpty()) {
             return;
         }

@@ -10,6 +10,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class Answers implements Caller {
     private final long mask;
 
     private final Consumer<Response> sink;
+    private final BooleanSupplier congested;
     private final Runs runs = new Runs();
     private final Runnable flush = this::flush;
 
@@ -53,7 +55,14 @@ final class Answers implements Caller {
     private long timedSeq;
     private long timedSinceNanos;
 
-    Answers(Leadership leadership, Metrics.Outcomes outcomes, Opened venue, long mask, Consumer<Response> sink) {
+    Answers(
+            Leadership leadership,
+            Metrics.Outcomes outcomes,
+            Opened venue,
+            long mask,
+            Consumer<Response> sink,
+            BooleanSupplier congested) {
+        this.congested = congested;
         this.leadership = leadership;
         this.outcomes = outcomes;
         this.venue = venue;
@@ -77,6 +86,11 @@ final class Answers implements Caller {
             timedSeq = batch.firstSeq();
             timedSinceNanos = arrivedNanos;
         }
+    }
+
+    @Override
+    public boolean isCongested() {
+        return congested.getAsBoolean();
     }
 
     @Override

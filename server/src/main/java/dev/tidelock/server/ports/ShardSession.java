@@ -13,6 +13,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * that thread, and so is its listener. The last response has a redirect or an error, unless it is ended first.
  */
 public final class ShardSession {
+    /** More responses than this between the shard's thread and the network's mean that the latter is behind. */
+    private static final int MOST_IN_TRANSIT = 8;
+
+    private final AtomicInteger inTransit = new AtomicInteger();
     private final Ports ports;
     private final PortClient client;
     private final PortName port;
@@ -35,6 +40,7 @@ public final class ShardSession {
     private boolean opened;
     private boolean ended;
     private boolean closed;
+    private volatile boolean clientIsBehind;
 
     // These two belong to the shard's thread.
     private final Answers answers;
@@ -63,7 +69,27 @@ public final class ShardSession {
                         .addAllFallbacks(ports.fallbacks(shard))
                         .build(),
                 Handshake.mask(client.open(), ports.clusterId()),
-                response -> thread.execute(() -> deliver(response)));
+                this::handOver,
+                () -> clientIsBehind || inTransit.get() > MOST_IN_TRANSIT);
+    }
+
+    /** Says whether responses wait for the client to take in earlier ones. */
+    public void noteClientIsBehind(boolean behind) {
+        if (clientIsBehind != behind) {
+            clientIsBehind = behind;
+        }
+    }
+
+    /** From the shard's thread. */
+    private void handOver(Response response) {
+        inTransit.incrementAndGet();
+        thread.execute(() -> {
+            try {
+                deliver(response);
+            } finally {
+                inTransit.decrementAndGet();
+            }
+        });
     }
 
     // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.

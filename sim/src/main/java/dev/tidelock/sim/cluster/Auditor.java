@@ -168,6 +168,16 @@ final class Auditor {
                     settle(end, use, end.ledger(use.lane()).nextSeq());
                 }
             }
+            case Effect.TakeSealed take ->
+                check(
+                        part,
+                        new Effect.Use(
+                                take.end(),
+                                take.lane(),
+                                take.step(),
+                                0,
+                                chunks.read(take.chunk()).get(take.index()),
+                                null));
             case Effect.Prepare prepare -> {
                 Share share = new Share(round(prepare.round()), part.part().shard());
                 checkState(everPrepared.add(share) || onlyBindsTakes(part, prepare), "%s was prepared twice", share);

@@ -36,6 +36,10 @@ final class ChunkFiles implements ChunkSink {
         }
     }
 
+    void keepOnly(Set<Chunk> listed) {
+        files.keySet().retainAll(listed);
+    }
+
     /** Whether it is loose or sealed. */
     Value item(Items items, long index) {
         return Iterables.get(items.describe(0, index, index + 1), 0) instanceof Effect.AppendChunk sealed

@@ -30,6 +30,9 @@ final class Client {
     /** Whether it sends one operation at a time, which puts each in a round of its own, behind the one before. */
     private final boolean trickles;
 
+    /** How many outcomes it leaves kept, which are read again when it resumes. */
+    private final int hoard;
+
     private final boolean impatient;
     /** The operations without an outcome. */
     private final TreeSet<Long> unsettled = new TreeSet<>();
@@ -62,6 +65,7 @@ final class Client {
         this.window = 1 + random.nextInt(random.nextBoolean() ? 4 : 12);
         this.trickles = random.nextBoolean();
         this.impatient = random.nextInt(3) == 0;
+        this.hoard = random.nextInt(3) == 0 ? random.nextInt(20) : 0;
         connectLater();
     }
 
@@ -288,7 +292,7 @@ final class Client {
     }
 
     private void send(Connection connection, long seq) {
-        doneSent = unsettled.first() - 1;
+        doneSent = Math.max(doneSent, unsettled.first() - 1 - hoard);
         long timeoutNanos = impatient && world.timeoutsAllowed ? random.nextLong(2 * THINK_NANOS) : Session.NO_TIMEOUT;
         deadlinesNanos.put(
                 seq, timeoutNanos == Session.NO_TIMEOUT ? Long.MAX_VALUE : world.clock.nanos() + timeoutNanos);

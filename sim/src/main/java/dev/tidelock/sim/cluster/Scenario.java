@@ -7,6 +7,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.Treo;
@@ -64,15 +65,17 @@ record Scenario(Connector connector, Plan plan) {
             new ConnectorBuilder()
                     .sync("a", "m")
                     .sync("b", "m")
-                    .fifo(
-                            128,
-                            "m",
-                            "out",
-                            IntStream.range(-126, 0)
-                                    .mapToObj(item -> Value.json("" + item))
-                                    .toArray(Value[]::new))
+                    .fifo(128, "m", "out", initialItems(126))
                     .ports("a b", "out"),
             Map.of("a", 0, "b", 1, "m", 2, "out", 3));
+
+    /** Buffers that start long, so that their readers meet heads which are not loaded. */
+    private static final List<Connector> LONG = List.of(
+            longFifo().sync("x", "out").ports("in", "out"),
+            longFifo().sync("x", "out").sync("x", "copy").ports("in", "out copy"),
+            longFifo().sync("x", "out").sync("rival", "out").ports("in rival", "out"),
+            longFifo().add(new Primitive.PriorityMerger(), "x low", "out").ports("in low", "out"),
+            longFifo().sync("x", "y").sync("rival", "y").fifo(3, "y", "out").ports("in rival", "out"));
 
     /** A route so long that its rounds are spaced. */
     private static final Scenario CORRIDOR = placed(
@@ -126,6 +129,10 @@ record Scenario(Connector connector, Plan plan) {
         }
         if (random.nextInt(50) == 0) {
             return FORK;
+        }
+        if (random.nextInt(20) == 0) {
+            Connector backlog = LONG.get(random.nextInt(LONG.size()));
+            return new Scenario(backlog, placeAtRandom(backlog, 1, random));
         }
         Connector connector = random.nextInt(3) == 0
                 ? SHAPES.get(random.nextInt(SHAPES.size()))
@@ -181,6 +188,16 @@ record Scenario(Connector connector, Plan plan) {
             ports.add(new Connector.Port(Connector.DEAD_LETTER, End.NO_NODE, Operation.TAKE));
         }
         return ports;
+    }
+
+    private static ConnectorBuilder longFifo() {
+        return new ConnectorBuilder().fifo(1_000_000_000, "in", "x", initialItems(30));
+    }
+
+    private static Value[] initialItems(int count) {
+        return IntStream.range(-count, 0)
+                .mapToObj(item -> Value.json("" + item))
+                .toArray(Value[]::new);
     }
 
     private static Plan placeAtRandom(Connector connector, long deployment, SplittableRandom random) {

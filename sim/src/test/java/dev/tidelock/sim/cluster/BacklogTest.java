@@ -18,19 +18,9 @@ class BacklogTest {
     private static final List<Value> ITEMS =
             IntStream.range(0, 5000).mapToObj(Service::item).toList();
 
-    private static final class Disk extends SteppedDisk {
+    private static final class Disk extends SmallChunks {
         Disk(String definition, String placement) {
             super(definition, placement);
-        }
-
-        @Override
-        public long chunkBytes() {
-            return 8000;
-        }
-
-        @Override
-        public long headBytes() {
-            return 16_000;
         }
 
         void fill() {

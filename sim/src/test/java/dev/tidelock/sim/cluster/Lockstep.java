@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Real engines for scripted tests. A frame and a commit each take one tick of a millisecond, and nothing is random. */
@@ -319,6 +320,12 @@ final class Lockstep {
 
     long loggedBytes() {
         return loggedBytes;
+    }
+
+    /** Deletes the chunks that no log lists. */
+    void sweep() {
+        chunks.keepOnly(
+                logs.values().stream().flatMap(log -> log.chunks().stream()).collect(Collectors.toSet()));
     }
 
     int largestRecordBytes() {

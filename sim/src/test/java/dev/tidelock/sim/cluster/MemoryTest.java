@@ -94,26 +94,30 @@ class MemoryTest {
 
         admin.freeze(deployment, true, () -> {});
         cluster.run(50);
+        SteppedDisk disk = new SteppedDisk(cluster);
         admin.retire(deployment, () -> {});
         cluster.run(50);
         if (failover) {
             cluster.elect(0);
+            disk.attach();
             admin = cluster.host(0).engine.admin();
             admin.limitMemory(LIMIT, 0);
         }
+        assertThat(admin.space(deployment).usedBytes()).isGreaterThan(10 * MEBIBYTE);
+        disk.run(100);
 
         assertThat(admin.space(deployment + 1).roomBytes()).isGreaterThan(3L * LIMIT / 2 - 100_000);
-        assertThat(admin.space(deployment).usedBytes()).isGreaterThan(10 * MEBIBYTE);
         Service repeater = cluster.openClosed("b[1]", Operation.TAKE);
         repeater.take();
-        cluster.run(20);
+        disk.run(20);
         assertThat(repeater.taken).containsExactly(bytes(MEBIBYTE));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theSmallOutcomesOfARetiredPartTakeNoRoomFromOthers(boolean failover) {
-        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
+        SteppedDisk disk = new SteppedDisk("(in, out) { sync(in, out) }", "");
+        Lockstep cluster = disk.cluster;
         Service in = cluster.open("in");
         Service out = cluster.open("out");
         for (int item = 0; item < 5000; item++) {
@@ -129,7 +133,9 @@ class MemoryTest {
         if (failover) {
             cluster.elect(0);
             admin = cluster.host(0).engine.admin();
+            disk.attach();
         }
+        disk.run(500);
 
         admin.limitMemory(100_000, 0);
         long roomBytes = admin.space(deployment + 1).roomBytes();
@@ -137,7 +143,7 @@ class MemoryTest {
         assertThat(roomBytes).isGreaterThan(140_000);
         Service repeater = cluster.openClosed("out", Operation.TAKE);
         IntStream.range(0, 5000).forEach(_ -> repeater.take());
-        cluster.run(20);
+        disk.run(200);
         assertThat(repeater.taken).hasSize(5000).isEqualTo(out.taken);
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Service implements Caller {
     final Session session;
     final List<Value> taken = new ArrayList<>();
+    boolean congested;
 
     private final Lockstep cluster;
     private final List<Long> completedMillis = new ArrayList<>();
@@ -109,6 +110,11 @@ final class Service implements Caller {
         List<String> news = List.copyOf(heard);
         heard.clear();
         return news;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return congested;
     }
 
     @Override

@@ -16,7 +16,11 @@ class SteppedDisk implements ChunkIo {
     boolean full;
 
     SteppedDisk(String definition, String placement) {
-        cluster = new Lockstep(definition, placement);
+        this(new Lockstep(definition, placement));
+    }
+
+    SteppedDisk(Lockstep cluster) {
+        this.cluster = cluster;
         attach();
     }
 

@@ -1,0 +1,272 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Problem;
+import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.store.OutcomeFormat;
+import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Journal;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one session's repeats and recalls of outcomes that lie on disk. The session puts it in front of its caller at the first
+ * of those, so that nothing which it says later overtakes them. It reads no faster than the client takes its answers in.
+ */
+final class Repeats implements Caller {
+    /** In place of a fingerprint, for a recall. A put's is odd, and a take's is 0. */
+    static final long ANY_VALUE = 2;
+
+    private static final int MOST_QUEUED = 4 * Limits.OPERATIONS_PER_CLIENT;
+    private static final long CONGESTED_MILLIS = 5;
+    private static final long RETRY_MILLIS = 100;
+
+    /** What a session does about a repeat with another value. */
+    interface Conflict {
+        Conflict REJECT = (caller, seq) -> caller.rejected(seq, Problem.CONFLICT, Admission.otherValue(seq));
+
+        void answer(Caller caller, long seq);
+    }
+
+    private final Context context;
+    private final Session session;
+    private final Caller caller;
+
+    /** Each returns whether it has been told in full. If not, it has arranged for {@link #tellQueued}. */
+    private final Deque<BooleanSupplier> queue = new ArrayDeque<>();
+
+    /** The latest run, while it waits for the open record and the session has said nothing since. */
+    private @Nullable Run gathering;
+
+    private boolean ending;
+    private boolean closed;
+
+    Repeats(Context context, Session session, Caller caller) {
+        this.session = session;
+        this.context = context;
+        this.caller = caller;
+    }
+
+    static boolean matches(Effect.Use outcome, long fingerprint) {
+        return fingerprint == ANY_VALUE || fingerprint == outcome.fingerprint();
+    }
+
+    static void tell(Caller caller, long seq, Effect.Use outcome) {
+        String refusal = outcome.refusal();
+        if (refusal == null) {
+            caller.completed(seq, outcome.step(), Journal.isNegotiated(outcome.step()), outcome.value());
+        } else {
+            caller.refused(seq, refusal);
+        }
+    }
+
+    /** Answers with a settled outcome, once all that the engine has done so far is committed. */
+    void add(Ledger ledger, long seq, long fingerprint, Conflict conflict) {
+        Run last = gathering;
+        if (last != null
+                && last.record == context.openRecord()
+                && last.lastSeq + 1 == seq
+                && last.fingerprint == fingerprint) {
+            last.lastSeq = seq;
+        } else {
+            Run run = new Run(ledger, seq, fingerprint, conflict);
+            gathering = run;
+            context.afterCommit(() -> enqueue(run));
+        }
+    }
+
+    /** The session has something else to say, which later repeats must follow. */
+    void endRun() {
+        gathering = null;
+    }
+
+    /** The caller is to hear nothing more. */
+    void close() {
+        closed = true;
+        queue.clear();
+    }
+
+    @Override
+    public boolean isCongested() {
+        return !queue.isEmpty() || caller.isCongested();
+    }
+
+    @Override
+    public void joined(long generation) {
+        pass(listener -> listener.joined(generation));
+    }
+
+    @Override
+    public void outdated(long current) {
+        pass(listener -> listener.outdated(current));
+    }
+
+    @Override
+    public void opened(Operation operation, long nextSeq, long done) {
+        pass(listener -> listener.opened(operation, nextSeq, done));
+    }
+
+    @Override
+    public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+        pass(listener -> listener.completed(seq, step, negotiated, value));
+    }
+
+    @Override
+    public void refused(long seq, String reason) {
+        pass(listener -> listener.refused(seq, reason));
+    }
+
+    @Override
+    public void unknown(long seq, String reason) {
+        pass(listener -> listener.unknown(seq, reason));
+    }
+
+    @Override
+    public void rejected(long seq, Problem problem, String message) {
+        pass(listener -> listener.rejected(seq, problem, message));
+    }
+
+    @Override
+    public void doneSaved(long seq) {
+        pass(listener -> listener.doneSaved(seq));
+    }
+
+    @Override
+    public void failed(Problem problem, String message) {
+        ending = true;
+        pass(listener -> {
+            close();
+            listener.failed(problem, message);
+        });
+    }
+
+    private void pass(Consumer<Caller> message) {
+        enqueue(() -> {
+            message.accept(caller);
+            return true;
+        });
+    }
+
+    private void enqueue(BooleanSupplier message) {
+        if (queue.size() >= MOST_QUEUED) {
+            session.detach();
+            caller.failed(
+                    Problem.TOO_MANY, "over " + MOST_QUEUED + " answers wait for outcomes to be read from the disk");
+        } else if (!closed) {
+            queue.add(message);
+            if (queue.size() == 1) {
+                tellQueued();
+            }
+        }
+    }
+
+    private void tellQueued() {
+        while (!queue.isEmpty() && queue.element().getAsBoolean()) {
+            queue.poll();
+        }
+    }
+
+    /** Consecutive outcomes of one ledger, asked for in the same way. */
+    private final class Run implements BooleanSupplier {
+        final long record = context.openRecord();
+        final long fingerprint;
+        long lastSeq;
+
+        private final Ledger ledger;
+        private final Conflict conflict;
+        private long seq;
+        private boolean readFailed;
+
+        /** Those from {@link #seq} on that have been looked up. While it waits it keeps only the first, so that each read is progress. */
+        private List<Effect> found = List.of();
+
+        Run(Ledger ledger, long seq, long fingerprint, Conflict conflict) {
+            this.ledger = ledger;
+            this.seq = seq;
+            this.lastSeq = seq;
+            this.fingerprint = fingerprint;
+            this.conflict = conflict;
+        }
+
+        /** A session that has ended gives up at a failed read, since its part may have left with the files. */
+        @Override
+        public boolean getAsBoolean() {
+            while (seq <= lastSeq && !(ending && readFailed)) {
+                if (seq <= ledger.done()) {
+                    found = List.of();
+                    caller.rejected(seq, Problem.GONE, Admission.gone(ledger, seq));
+                    seq++;
+                } else if (!lookUp() || !tellFound()) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean lookUp() {
+            if (found.isEmpty()) {
+                Effect kept = ledger.find(seq);
+                if (kept instanceof Effect.AppendOutcomes run) {
+                    List<Value> items = itemsOf(run.outcomes().chunk());
+                    found = items == null
+                            ? List.of()
+                            : OutcomeFormat.unpack(run.outcomes(), items)
+                                    .subList(run.skip(), run.outcomes().count());
+                } else {
+                    found = List.of(kept);
+                }
+            }
+            return !found.isEmpty();
+        }
+
+        private boolean tellFound() {
+            for (Effect outcome : found.subList(0, (int) Math.min(found.size(), lastSeq - seq + 1))) {
+                if (outcome instanceof Effect.TakeSealed take) {
+                    List<Value> items = itemsOf(take.chunk());
+                    if (items == null) {
+                        found = List.of(take);
+                        return false;
+                    }
+                    answer(new Effect.Use(0, 0, take.step(), 0, items.get(take.index()), null));
+                } else {
+                    answer((Effect.Use) outcome);
+                }
+            }
+            found = List.of();
+            return true;
+        }
+
+        private void answer(Effect.Use outcome) {
+            if (matches(outcome, fingerprint)) {
+                tell(caller, seq++, outcome);
+            } else {
+                conflict.answer(caller, seq++);
+            }
+        }
+
+        /** Null if they are not at hand, and then it is asked again. */
+        private @Nullable List<Value> itemsOf(Chunk chunk) {
+            List<Value> items = context.chunks.get(chunk);
+            if (items == null && caller.isCongested()) {
+                context.timers.afterMillis(CONGESTED_MILLIS).accept(Repeats.this::tellQueued);
+            } else if (items == null) {
+                readFailed = false;
+                context.chunks.load(chunk, Repeats.this::tellQueued, () -> {
+                    readFailed = true;
+                    context.timers.afterMillis(RETRY_MILLIS).accept(Repeats.this::tellQueued);
+                });
+            }
+            return items;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidelock.engine.store;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The oldest outcomes of one {@link Ledger}, in chunks that follow each other without a gap. */
+final class SealedOutcomes {
+    private final int end;
+    private final int lane;
+    private final NavigableMap<Long, OutcomeChunk> byLastSeq = new TreeMap<>();
+    private long done;
+
+    SealedOutcomes(int end, int lane, long done) {
+        this.end = end;
+        this.lane = lane;
+        this.done = done;
+    }
+
+    long done() {
+        return done;
+    }
+
+    boolean isEmpty() {
+        return byLastSeq.isEmpty();
+    }
+
+    void add(long lastSeq, OutcomeChunk outcomes) {
+        byLastSeq.put(lastSeq, outcomes);
+    }
+
+    void forgetThrough(long seq) {
+        done = Math.max(done, seq);
+        byLastSeq.headMap(seq, true).clear();
+    }
+
+    /** This outcome, and the later ones of its chunk. */
+    Effect.AppendOutcomes from(long seq) {
+        return describe(byLastSeq.ceilingEntry(seq), seq);
+    }
+
+    List<Effect.AppendOutcomes> describe() {
+        return byLastSeq.entrySet().stream()
+                .map(entry -> describe(entry, done + 1))
+                .toList();
+    }
+
+    private Effect.AppendOutcomes describe(Map.Entry<Long, OutcomeChunk> entry, long fromSeq) {
+        long firstSeq = entry.getKey() + 1 - entry.getValue().count();
+        return new Effect.AppendOutcomes(end, lane, entry.getValue(), (int) Math.max(0, fromSeq - firstSeq));
+    }
+}

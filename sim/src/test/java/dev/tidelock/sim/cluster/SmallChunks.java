@@ -1,0 +1,18 @@
+package dev.tidelock.sim.cluster;
+
+/** A disk on which some hundreds of small items make several chunks. */
+class SmallChunks extends SteppedDisk {
+    SmallChunks(String definition, String placement) {
+        super(definition, placement);
+    }
+
+    @Override
+    public long chunkBytes() {
+        return 8000;
+    }
+
+    @Override
+    public long headBytes() {
+        return 16_000;
+    }
+}
