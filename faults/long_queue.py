@@ -2,9 +2,12 @@
 
 import json
 import re
+import subprocess
+import time
+from functools import partial
 from pathlib import Path
 
-from cluster import Cluster, Result
+from cluster import Cluster, Json, finish, require, until
 
 ITEM_BYTES = 10_000
 
@@ -14,25 +17,51 @@ def item(number: int) -> str:
 
 
 class LongQueue:
-    """A `fifo` on the shard of one server's site, whose items carry their numbers."""
+    """A `fifo` whose items carry their numbers. Without rules it is at the first server's site."""
 
-    def __init__(self, cluster: Cluster, *args: object, name: str = "long", server: int = 0) -> None:
+    def __init__(self, cluster: Cluster, *args: object, name: str = "long", rules: str = "") -> None:
         self._cluster, self.name = cluster, name
         self.put = self.taken = 0
-        cluster.try_deploy(name, "(in, out) { fifo<1000000>(in, out) }", *args, rules=cluster.site_of(server)).check()
+        self._rules = rules or cluster.site_of(0)
+        self.deploy(*args)
 
-    def offer(self, megabytes: int, *args: object) -> Result:
-        """Runs `tidelock put`. The caller adds those that fired to `put`."""
+    def deploy(self, *args: object) -> None:
+        self._cluster.try_deploy(self.name, "(in, out) { fifo<1000000000>(in, out) }", *args, rules=self._rules).check()
+
+    def _start_writer(self, megabytes: int, *args: object) -> subprocess.Popen[str]:
         feed = self._cluster.root / f"{self.name}.jsonl"
         with feed.open("w") as lines:
             lines.writelines(item(self.put + n) + "\n" for n in range(megabytes * 1_000_000 // ITEM_BYTES))
-        result = self._cluster.cli("put", f"{self.name}/in", *args, feed=feed)
+        writer = self._cluster.start("put", f"{self.name}/in", *args, feed=feed)
         feed.unlink()
-        return result
+        return writer
 
     def fill(self, megabytes: int) -> None:
-        self.offer(megabytes).check()
+        for left in range(megabytes, 0, -1000):
+            finish(self._start_writer(min(left, 1000), "--timeout", "60s")).check()
+            self.put += min(left, 1000) * 1_000_000 // ITEM_BYTES
+
+    def overfill(self, megabytes: int) -> subprocess.Popen[str]:
+        """Starts a writer, and returns it once the queue has stopped growing."""
+        writer = self._start_writer(megabytes)
         self.put += megabytes * 1_000_000 // ITEM_BYTES
+        require(until(self.megabytes, 60), "the writer put nothing")
+        before = 0.0
+        while before != (before := self.megabytes()):
+            time.sleep(3)
+        return writer
+
+    def status(self) -> Json:
+        ask = partial(self._cluster.call, "status", {"connector": self.name})
+        # The first call finds out if its connection was to a server that has since been killed.
+        return dict((answer if (answer := ask()).ok else ask()).check().body["connectors"][0])
+
+    def megabytes(self) -> float:
+        return float(sum(buffer["fill"] or 0 for buffer in self.status()["buffers"]) * ITEM_BYTES / 1e6)
+
+    def explanations(self) -> tuple[str, str]:
+        """What `status` and `why` say of it."""
+        return " ".join(self.status()["problems"]), self._cluster.cli("why", f"{self.name}/in").text
 
     def drain(self, count: int | None = None) -> bool:
         """Takes so many, or all that are left. Says whether they came, unchanged and in order."""

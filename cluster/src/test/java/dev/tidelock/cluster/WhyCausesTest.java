@@ -3,11 +3,15 @@ package dev.tidelock.cluster;
 import static dev.tidelock.cluster.TestCluster.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Deploy;
+import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import java.nio.file.Path;
 import java.util.List;
@@ -119,6 +123,24 @@ class WhyCausesTest {
             send(name, "in", session -> session.put(items + 1, Value.NULL, Session.NO_TIMEOUT));
             await(name + "/out", "over-limit out");
         }
+    }
+
+    @Test
+    void aBufferAtItsConnectorsLimitIsNotCalledFull() {
+        cluster.deploy("heavy", "main(in, out) { fifo<1000>(in, out) }");
+        Connector queue = cluster.admin().describe(new Describe("heavy")).connector();
+        var _ = cluster.admin()
+                .deploy(new Deploy("heavy", queue, List.of(), Settings.DEFAULT.withMaxBytes(8), false, true));
+        send(
+                "heavy",
+                "in",
+                session ->
+                        LongStream.rangeClosed(1, 3).forEach(seq -> session.put(seq, Value.NULL, Session.NO_TIMEOUT)));
+
+        assertThat(await("heavy/in", "over-limit in->out", "no-take out")
+                        .getFirst()
+                        .text())
+                .contains("--max-bytes");
     }
 
     @Test

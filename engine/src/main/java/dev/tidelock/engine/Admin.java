@@ -131,6 +131,17 @@ public interface Admin {
      */
     void limitMemory(long bytes, long stepBytes);
 
+    /** The parts whose connectors limit their backlogs. */
+    List<BacklogUse> backlogUses();
+
+    /**
+     * Sets the {@link StorageLimit}s of the parts that are here now, for this term.
+     *
+     * @param bufferDiskBytes what any one buffer may keep in chunks
+     * @param partBytes by deployment, what the buffers of its part may hold; the other parts keep their limits
+     */
+    void limitBacklogs(long bufferDiskBytes, Map<Long, Long> partBytes);
+
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();
 

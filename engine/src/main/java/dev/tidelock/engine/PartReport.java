@@ -34,6 +34,7 @@ public record PartReport(
      * @param capacity of a buffer; otherwise 0
      * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may
+     * @param storageLimit of a buffer, if it has met one
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port
      * @param closedToNewClients why a port turns new clients away; null if it does not
@@ -51,6 +52,7 @@ public record PartReport(
             int capacity,
             double fullness,
             boolean overLimit,
+            @Nullable StorageLimit storageLimit,
             @Nullable Long nextItem,
             List<ClientReport> clients,
             @Nullable String closedToNewClients) {}

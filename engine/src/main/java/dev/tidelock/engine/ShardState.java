@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of one shard, as every copy keeps it. It changes only by committed records. One thread. */
@@ -25,6 +26,9 @@ public interface ShardState {
 
     /** Those that its buffers list now. */
     Set<Chunk> chunks();
+
+    /** The ends that list such a chunk, each as its connector's name and its own. */
+    List<String> holdersOf(Predicate<Chunk> wanted);
 
     /** Null unless a running part has this client at this output. */
     @Nullable

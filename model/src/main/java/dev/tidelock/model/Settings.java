@@ -1,6 +1,7 @@
 package dev.tidelock.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,26 +13,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param patienceMs the longest that ends are kept from younger steps, for a request whose partners never wait together.
  *     0 turns that off.
+ * @param maxBytes its writers wait once the items in its buffers come to this. Null is no limit.
  */
-public record Settings(long patienceMs) {
+public record Settings(
+        long patienceMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxBytes) {
     private static final long MOST_PATIENCE_MS = 60_000;
 
-    public static final Settings DEFAULT = new Settings(1000);
+    public static final Settings DEFAULT = new Settings(1000, null);
 
     public Settings {
         if (patienceMs < 0 || patienceMs > MOST_PATIENCE_MS) {
             throw new IllegalArgumentException(
                     "the patience must be from 0 to %d ms, not %d".formatted(MOST_PATIENCE_MS, patienceMs));
         }
+        if (maxBytes != null && maxBytes <= 0) {
+            throw new IllegalArgumentException(
+                    "the most bytes must be above 0, not " + maxBytes + "; leave it out for no limit");
+        }
     }
 
     @JsonCreator
-    public static Settings orDefaults(@JsonProperty("patienceMs") @Nullable Long patienceMs) {
-        return new Settings(Objects.requireNonNullElse(patienceMs, DEFAULT.patienceMs));
+    public static Settings orDefaults(
+            @JsonProperty("patienceMs") @Nullable Long patienceMs, @JsonProperty("maxBytes") @Nullable Long maxBytes) {
+        return new Settings(Objects.requireNonNullElse(patienceMs, DEFAULT.patienceMs), maxBytes);
     }
 
     public Settings withPatienceMs(long millis) {
-        return new Settings(millis);
+        return new Settings(millis, maxBytes);
+    }
+
+    public Settings withMaxBytes(long bytes) {
+        return new Settings(patienceMs, bytes);
     }
 
     /** Those that differ from the defaults, in words. Stored digests cover them, so the wording must stay. */
@@ -39,6 +52,9 @@ public record Settings(long patienceMs) {
         List<String> chosen = new ArrayList<>();
         if (patienceMs != DEFAULT.patienceMs) {
             chosen.add("patience " + patienceMs + "ms");
+        }
+        if (maxBytes != null) {
+            chosen.add("max-bytes " + maxBytes);
         }
         return chosen;
     }

@@ -21,11 +21,17 @@ public interface Chunks {
     /** Writes or replaces a file, and returns its name. It waits for the disk. */
     HashCode put(byte[] content) throws IOException;
 
+    /** Shares a file with another copy on this server. Returns false if that lacks it, or the file system cannot. */
+    boolean link(HashCode hash, Chunks source) throws IOException;
+
     /** Waits until all that was saved or put before would survive a power cut. */
     void sync() throws IOException;
 
     /** Waits for the disk. A file that cannot be read, or does not match its name, is missing from then on. */
     byte[] read(HashCode hash) throws IOException;
+
+    /** Lists the folder. Files that have been deleted from outside are missing from then on. */
+    void checkNames() throws IOException;
 
     /** Those of these that are not here, in their order. The others stay at least until the next snapshot is taken. */
     List<HashCode> missing(Collection<HashCode> wanted);

@@ -67,6 +67,9 @@ public interface Group extends Appender, AutoCloseable {
      */
     CompletableFuture<Hold> holdCommits(Duration longest);
 
+    /** While the disk is short of space, the copy takes snapshots sooner, and keeps no log behind them. */
+    void setShortOfSpace(boolean isShort);
+
     GroupStatus status();
 
     /** Whether this copy's disk has come to hold all that the others had when it started. Cheap, and never blocks. */

@@ -1,5 +1,7 @@
 package dev.tidelock.replication;
 
+import com.google.common.hash.HashCode;
+import dev.tidelock.replication.storage.ChunkStore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -7,6 +9,10 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A state machine that lists the number at the start of each record. A negative one makes it throw. */
 final class Ledger implements StateMachine {
@@ -15,6 +21,8 @@ final class Ledger implements StateMachine {
     private volatile List<String> successors = List.of();
     private long leadingTerm;
     private int restores;
+    private volatile int chunksKept;
+    private volatile @Nullable Chunks files;
     private volatile int paddingBytes;
 
     static byte[] record(long number, int bytes) {
@@ -39,6 +47,34 @@ final class Ledger implements StateMachine {
         paddingBytes = bytes;
     }
 
+    /** Makes a chunk of each number, and lists those of the last so many. */
+    void keepChunks(int count) {
+        chunksKept = count;
+    }
+
+    Chunks files() {
+        return Objects.requireNonNull(files);
+    }
+
+    void readAllChunks() throws IOException {
+        for (HashCode hash : chunks()) {
+            var _ = files().read(hash);
+        }
+    }
+
+    @Override
+    public void attach(Chunks chunks) {
+        files = chunks;
+    }
+
+    @Override
+    public synchronized Set<HashCode> chunks() {
+        return numbers.reversed().stream()
+                .limit(chunksKept)
+                .map(number -> ChunkStore.nameOf(record(number, Long.BYTES)))
+                .collect(Collectors.toSet());
+    }
+
     synchronized int restores() {
         return restores;
     }
@@ -50,6 +86,10 @@ final class Ledger implements StateMachine {
             throw new IllegalArgumentException("a negative number");
         }
         numbers.add(number);
+        if (chunksKept > 0) {
+            byte[] content = record(number, Long.BYTES);
+            files().save(ChunkStore.nameOf(content), () -> content);
+        }
     }
 
     @Override

@@ -49,6 +49,9 @@ final class TestCluster implements AutoCloseable {
     /** Of the servers that start from now on. */
     String clusterId = "production";
 
+    /** See {@link Ledger#keepChunks}. */
+    int chunksKept;
+
     private final Path root;
     private final ReplicationOptions options;
     private final Map<String, Server> running = new ConcurrentSkipListMap<>();
@@ -66,8 +69,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path root, long snapshotAfterBytes) throws IOException {
+        this(root, new ReplicationOptions(snapshotAfterBytes));
+    }
+
+    TestCluster(Path root, ReplicationOptions options) throws IOException {
         this.root = root;
-        options = new ReplicationOptions(snapshotAfterBytes);
+        this.options = options;
     }
 
     /** Starts copies of a group whose members are a, b and c. */
@@ -81,6 +88,7 @@ final class TestCluster implements AutoCloseable {
         Transport transport = connect(id);
         Replication replication = replicate(transport);
         var ledger = new Ledger();
+        ledger.keepChunks(chunksKept);
         var server = new Server(
                 id,
                 transport,

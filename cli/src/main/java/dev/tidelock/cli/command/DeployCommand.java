@@ -47,6 +47,15 @@ final class DeployCommand implements Callable<Integer> {
     @Nullable
     Duration patience;
 
+    @Option(
+            names = "--max-bytes",
+            paramLabel = "SIZE",
+            converter = ByteSize.class,
+            description =
+                    "Hold its writers back once its buffers hold this much, such as 50GiB. Default: what the disks allow.")
+    @Nullable
+    Long maxBytes;
+
     @Mixin
     Consent consent;
 
@@ -80,7 +89,7 @@ final class DeployCommand implements Callable<Integer> {
 
     private Settings settings() {
         try {
-            return Settings.orDefaults(patience == null ? null : patience.toMillis());
+            return Settings.orDefaults(patience == null ? null : patience.toMillis(), maxBytes);
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));
         }

@@ -1,7 +1,10 @@
 package dev.tidelock.cluster.admin;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.Port;
@@ -48,6 +51,7 @@ final class Census {
     private final Map<String, String> faults = new TreeMap<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
+    private final SetMultimap<Long, String> heldBuffers = LinkedHashMultimap.create();
     private final List<Enrolment> members;
 
     Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
@@ -58,7 +62,12 @@ final class Census {
             survey.copies()
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
-            survey.fills().forEach(fills::add);
+            for (Queries.Fill fill : survey.fills()) {
+                fills.add(fill);
+                if (fill.storageLimit() != null) {
+                    heldBuffers.put(fill.deployment(), Problems.heldBack(fill.buffer(), fill.storageLimit()));
+                }
+            }
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
@@ -289,7 +298,8 @@ final class Census {
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(
                         buffer.name(), fills.of(layout, buffer), buffer.capacity(), fills.fullness(layout, buffer)));
-        Stream<String> problems = Stream.concat(
+        Stream<String> problems = Streams.concat(
+                heldBuffers.get(layout.id()).stream(),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
                 Problems.outsideSite(catalog, deployment));

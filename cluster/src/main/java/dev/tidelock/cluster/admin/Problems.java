@@ -3,6 +3,7 @@ package dev.tidelock.cluster.admin;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.engine.StorageLimit;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,6 +13,14 @@ final class Problems {
 
     static String fullPort(Deployment deployment, String port, String cause) {
         return deployment.name() + "/" + port + " turns new clients away: " + cause;
+    }
+
+    static String heldBack(String buffer, StorageLimit limit) {
+        return "buffer " + buffer + " holds its writers back, since "
+                + switch (limit) {
+                    case MAX_BYTES -> "the connector has reached its --max-bytes; take items, or deploy it with more";
+                    case DISK -> "a disk of its shard is nearly full; take items, `purge` it, or free disk space";
+                };
     }
 
     /** It goes by where the catalog has the copies, so a passing failover is none. */

@@ -103,11 +103,16 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     }
 
     private Why.Cause overLimit(String name, int shard) {
+        Optional<String> stored = Stream.of(End.Kind.PUSH, End.Kind.POP)
+                .flatMap(kind -> Stream.ofNullable(ends.get(kind, name)))
+                .flatMap(end -> Stream.ofNullable(end.storageLimit()))
+                .findFirst()
+                .map(limit -> Problems.heldBack(name, limit));
         String text = deployment.layout().ports().containsKey(name)
                 ? "a client of " + place(name)
                         + " keeps as many bytes as it may, until it says done or its shard has room"
                 : name + " holds as many bytes as it may, until items are taken from it or from others on its shard";
-        return new Why.Cause("over-limit", name, leaders.lastKnown(shard), text);
+        return new Why.Cause("over-limit", name, leaders.lastKnown(shard), stored.orElse(text));
     }
 
     private String place(String port) {

@@ -1,77 +1,168 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The thread that fetches the chunks which this server's copies list and lack: after a snapshot, a move or damage. */
-public final class ChunkRepair implements AutoCloseable {
+/**
+ * Fetches the chunks that one copy lists and lacks: after a snapshot from its leader, a move, or damage. The files are its only
+ * record of progress, so it resumes after any restart. The copy takes part in its group meanwhile, but counts as behind.
+ *
+ * <p>One virtual thread {@linkplain #run runs} it. The other methods never block.
+ */
+final class ChunkRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkRepair.class);
-    private static final Duration ROUND_EVERY = Duration.ofMillis(250);
-    private static final int BATCH = 64;
+    private static final Duration STARTING_ROUND_EVERY = Duration.ofMillis(25);
+    private static final Duration ROUND_EVERY = Duration.ofSeconds(1);
+    private static final int BATCH = 256;
 
-    private final Copies copies;
+    /**
+     * What a round found.
+     *
+     * @param restores {@link CopyChunks#restores} before it began
+     * @param lost those of the missing which every other server of the shard lacks too
+     * @param caughtUp whether it has had all but those, at some time since the last restore
+     */
+    record Findings(long restores, int listed, int missing, Set<HashCode> lost, boolean caughtUp) {
+        static final Findings NONE = new Findings(-1, 0, 0, Set.of(), false);
+    }
+
+    private final Copy copy;
+    private final CopyChunks chunks;
+    private final ChunkTransfers transfers;
     private final Executor fetchers = DiskThreads.named("chunk-fetch");
-    private volatile boolean closed;
+    private volatile Findings findings = Findings.NONE;
+    private volatile List<String> othersBehind = List.of();
 
-    public ChunkRepair(Copies copies) {
-        this.copies = copies;
+    // These belong to the thread.
+    private final Set<HashCode> lost = new HashSet<>();
+    private long replayedIndex = Long.MAX_VALUE;
+
+    ChunkRepair(Copy copy, CopyChunks chunks, ChunkTransfers transfers) {
+        this.copy = copy;
+        this.chunks = chunks;
+        this.transfers = transfers;
     }
 
-    public void start() {
-        Thread.ofPlatform().name("chunk-repair").daemon().start(this::run);
+    Findings findings() {
+        Findings latest = findings;
+        return latest.restores() == chunks.restores() ? latest : Findings.NONE;
     }
 
-    private void run() {
-        while (!closed) {
-            boolean fetched = false;
-            for (Copy copy : copies.all()) {
-                try {
-                    fetched |= fetchBatch(copy);
-                } catch (RuntimeException e) {
-                    LOG.warn("Cannot fetch the chunks of shard {}: {}", copy.shard(), e.toString());
-                }
-            }
-            if (!fetched) {
-                Uninterruptibles.sleepUninterruptibly(ROUND_EVERY);
+    /** Whether it may lack a chunk that another copy has. */
+    boolean isBehind() {
+        Findings latest = findings();
+        return !latest.caughtUp() || latest.missing() > latest.lost().size();
+    }
+
+    /** On a leader that lists chunks: the members that are {@linkplain #isBehind behind}, or do not say. */
+    List<String> othersBehind() {
+        return othersBehind;
+    }
+
+    void run(BooleanSupplier wanted) {
+        while (wanted.getAsBoolean()) {
+            if (!hasReplayed()) {
+                findings = Findings.NONE;
+                chunks.awaitNews(STARTING_ROUND_EVERY);
+            } else if (!round()) {
+                chunks.awaitNews(ROUND_EVERY);
             }
         }
     }
 
-    private boolean fetchBatch(Copy copy) {
-        List<HashCode> batch = copy.chunks().missing(copy.machine().chunks()).stream()
-                .limit(BATCH)
-                .toList();
-        if (batch.isEmpty()) {
+    /** Until then the state is an old one, and its list says little. */
+    private boolean hasReplayed() {
+        if (!copy.group().hasCaughtUp()) {
+            replayedIndex = Long.MAX_VALUE;
             return false;
         }
-        ChunkTransfers.Sources sources = copies.transfers().locate(copy.shard(), batch);
-        List<CompletableFuture<Boolean>> fetches = batch.stream()
-                .map(hash -> CompletableFuture.supplyAsync(
-                        () -> fetch(copy, hash, sources.servers().get(hash)), fetchers))
-                .toList();
-        return fetches.stream().map(CompletableFuture::join).toList().contains(true);
+        GroupStatus status = copy.group().status();
+        replayedIndex = Math.min(replayedIndex, status.lastIndex());
+        return status.appliedIndex() >= replayedIndex;
     }
 
-    private boolean fetch(Copy copy, HashCode hash, List<String> servers) {
+    /** Returns whether it got any chunk. */
+    private boolean round() {
+        long restores = chunks.restores();
+        boolean hadCaughtUp = findings.caughtUp() && findings.restores() == restores;
+        Set<HashCode> listed = copy.machine().chunks();
+        List<HashCode> missing = chunks.missing(listed);
+        lost.retainAll(Set.copyOf(missing));
+        findings = new Findings(
+                restores,
+                listed.size(),
+                missing.size(),
+                Set.copyOf(lost),
+                hadCaughtUp || missing.size() == lost.size());
+        othersBehind = listed.isEmpty() || copy.host() == null
+                ? List.of()
+                : transfers.behind(copy.shard(), copy.group().status().members());
+        for (List<HashCode> batch : Lists.partition(missing, BATCH)) {
+            if (onFetchers(batch, this::findHere) || fetch(batch)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Another copy on this server may have it, or an operator may have put it back. */
+    private boolean findHere(HashCode hash) {
         try {
-            var _ = copy.chunks().files().put(copies.transfers().fetchFrom(servers, hash));
-            return true;
-        } catch (IOException | ClusterException e) {
-            LOG.debug("Cannot fetch a chunk of shard {}: {}", copy.shard(), e.toString());
+            return transfers.link(hash, chunks.files()) || chunks.files().read(hash).length > 0;
+        } catch (IOException _) {
             return false;
         }
     }
 
-    @Override
-    public void close() {
-        closed = true;
+    private boolean fetch(List<HashCode> batch) {
+        ChunkTransfers.Sources sources = transfers.locate(copy.shard(), batch);
+        if (sources.allAnswered()) {
+            lost.addAll(batch);
+        }
+        lost.removeAll(sources.servers().keySet());
+        return onFetchers(
+                batch.stream().filter(sources.servers()::containsKey).toList(),
+                hash -> fetch(hash, sources.servers().get(hash)));
+    }
+
+    private boolean fetch(HashCode hash, List<String> servers) {
+        try {
+            return transfers.hasRoom()
+                    && chunks.files().put(transfers.fetchFrom(servers, hash)).equals(hash);
+        } catch (IOException e) {
+            throw Waiting.failure(e);
+        }
+    }
+
+    /** Returns whether any succeeded. The first failure ends the batch, since a silent source would make each wait in turn. */
+    private boolean onFetchers(List<HashCode> batch, Predicate<HashCode> work) {
+        AtomicBoolean failed = new AtomicBoolean();
+        List<CompletableFuture<Boolean>> results = batch.stream()
+                .map(hash -> CompletableFuture.supplyAsync(() -> !failed.get() && work.test(hash), fetchers)
+                        .exceptionally(e -> {
+                            if (!failed.getAndSet(true)) {
+                                LOG.warn(
+                                        "Cannot fetch a chunk of shard {}: {}",
+                                        copy.shard(),
+                                        Waiting.failure(e).getMessage());
+                            }
+                            return false;
+                        }))
+                .toList();
+        return results.stream().map(Waiting::result).toList().contains(true);
     }
 }

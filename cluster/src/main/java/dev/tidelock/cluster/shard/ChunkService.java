@@ -52,8 +52,12 @@ final class ChunkService {
             }
             return Listing.of(ANY_SHARD, missing);
         }
-        Chunks files = copies.require(asked.shard()).chunks().files();
+        CopyChunks chunks = copies.require(asked.shard()).chunks();
+        Chunks files = chunks.files();
         Listing answer = Listing.of(asked.shard(), files.missing(missing));
+        if (!answer.names().isEmpty()) {
+            chunks.wakeRepair();
+        }
         return Waiting.result(onWorker(() -> {
             files.sync();
             return answer;

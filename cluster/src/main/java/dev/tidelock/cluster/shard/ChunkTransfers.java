@@ -20,7 +20,9 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.ChunkService.Listing;
 import dev.tidelock.net.Transport;
+import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.storage.ChunkStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +55,8 @@ public final class ChunkTransfers implements AutoCloseable {
     private static final Method<Listing, Listing> MISSING = new Method<>("missing", Listing.class, Listing.class);
     private static final Method<Integer, Integer> LACKING = new Method<>("lacking", Integer.class, Integer.class);
 
+    private static final Method<Integer, Boolean> BEHIND = new Method<>("behind", Integer.class, Boolean.class);
+
     /**
      * Where some chunks are.
      *
@@ -77,6 +81,7 @@ public final class ChunkTransfers implements AutoCloseable {
         var service = new ChunkService(copies);
         reads = calls.serve("read", (_, request) -> service.read(request));
         stores = calls.serve("store", (_, request) -> service.store(request));
+        calls.serve(BEHIND, shard -> copies.require(shard).repair().isBehind());
         calls.serve(MISSING, service::missing);
         calls.serve(LACKING, this::countLacking);
     }
@@ -123,6 +128,30 @@ public final class ChunkTransfers implements AutoCloseable {
         return (int) listed.stream()
                 .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
                 .count();
+    }
+
+    /** Those of the servers whose copies may lack a chunk that another has. */
+    List<String> behind(int shard, List<String> servers) {
+        Map<String, Boolean> answers =
+                calls.answers(servers, server -> calls.call(server, BEHIND, shard, QUESTION_PATIENCE));
+        return servers.stream()
+                .filter(server -> answers.getOrDefault(server, true))
+                .toList();
+    }
+
+    /** Gives a copy the file of another on this server, if there is one. It waits for the disk. */
+    boolean link(HashCode hash, Chunks target) throws IOException {
+        for (Copy copy : copies.all()) {
+            if (copy.chunks().has(hash) && target.link(hash, copy.chunks().files())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether this server's disk can take another chunk from elsewhere. */
+    boolean hasRoom() {
+        return copies.space().hasRoomToFetch();
     }
 
     /** Asks the shard's servers, and then the others, until each chunk has a source. */

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.net.Transport;
@@ -52,6 +53,7 @@ public final class Copies {
     private final Fitness fitness;
     private final LossNotices notices;
     private final DataFolder folder;
+    private final DiskSpace space;
     private final ChunkTransfers transfers;
 
     public Copies(
@@ -59,6 +61,7 @@ public final class Copies {
             Replication replication,
             DataFolder folder,
             CatalogView view,
+            Calls calls,
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty,
@@ -68,11 +71,13 @@ public final class Copies {
         notices = new LossNotices(transport, leaders, this::host);
         fitness = new Fitness(folder);
         this.folder = folder;
+        space = new DiskSpace(folder, this);
         transfers = new ChunkTransfers(transport, view, leaders, this);
         this.context = new Copy.Context(
                 transport.loop(),
                 folder.directory(),
                 view,
+                calls,
                 leaders,
                 new Frames(transport, leaders, running::get, tally),
                 transfers,
@@ -97,6 +102,10 @@ public final class Copies {
             throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));
         }
         return copy;
+    }
+
+    public DiskSpace space() {
+        return space;
     }
 
     public ChunkTransfers transfers() {
@@ -247,6 +256,9 @@ public final class Copies {
             stored.add(shard);
             setAside.remove(shard);
             copy.start(replication, members, () -> Losses.mayHaveHeldData(shard, context.view(), stored));
+            if (shard != Shard.CATALOG) {
+                var _ = context.calls().background(() -> copy.repair().run(() -> copy.equals(running.get(shard))));
+            }
         } catch (RuntimeException e) {
             LOG.error("Could not start the copy of {}", Shard.label(shard), e);
             failed.put(

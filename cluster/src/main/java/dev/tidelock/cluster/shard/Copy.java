@@ -7,6 +7,7 @@ import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
@@ -53,6 +54,7 @@ public final class Copy implements LocalCopy {
             Loop loop,
             Path folder,
             CatalogView view,
+            Calls calls,
             Leaders leaders,
             Frames frames,
             ChunkTransfers transfers,
@@ -63,6 +65,7 @@ public final class Copy implements LocalCopy {
     private final int shard;
     private final Context context;
     private final CopyChunks chunks;
+    private final ChunkRepair repair;
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
@@ -83,6 +86,7 @@ public final class Copy implements LocalCopy {
         this.shard = shard;
         this.context = context;
         chunks = new CopyChunks(hash -> context.transfers().fetch(shard, hash));
+        repair = new ChunkRepair(this, chunks, context.transfers());
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
                 : new ShardMachine(
@@ -127,6 +131,16 @@ public final class Copy implements LocalCopy {
 
     CopyChunks chunks() {
         return chunks;
+    }
+
+    ChunkRepair repair() {
+        return repair;
+    }
+
+    /** Whether its disk has come to hold all that the other copies had when it started. It never blocks. */
+    boolean hasCaughtUp() {
+        return group().hasCaughtUp()
+                && (shard == Shard.CATALOG || repair.findings().caughtUp());
     }
 
     boolean started() {
@@ -311,8 +325,11 @@ public final class Copy implements LocalCopy {
         if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
             waitingFor = Losses.waitingForOutOfStep(current.outOfStep());
         }
+        if (waitingFor == null && machine instanceof ShardMachine data) {
+            waitingFor = waitingForChunks(data, serving);
+        }
         List<String> lagging = status.copies().stream()
-                .filter(copy -> !copy.caughtUp())
+                .filter(copy -> !copy.caughtUp() || repair.othersBehind().contains(copy.serverId()))
                 .map(GroupStatus.Copy::serverId)
                 .toList();
         return new CopyReport(
@@ -325,6 +342,22 @@ public final class Copy implements LocalCopy {
                 status.logBytes(),
                 stop,
                 broken ? "a new leader, since the engine failed" : waitingFor);
+    }
+
+    /** Only a leader calls a chunk lost, since a follower may still list one that the others are done with. */
+    private @Nullable String waitingForChunks(ShardMachine data, boolean serving) {
+        ChunkRepair.Findings found = repair.findings();
+        if (serving && !found.lost().isEmpty()) {
+            return Losses.waitingForChunks(shard, found.lost(), data.holdersOf(found.lost()));
+        }
+        if (found.missing() > 0) {
+            return "%d of its %d chunks, from other copies%s"
+                    .formatted(
+                            found.missing(),
+                            found.listed(),
+                            context.transfers().hasRoom() ? "" : ", and disk space for them");
+        }
+        return found.caughtUp() || serving ? null : "its log to be applied";
     }
 
     private void elected(long term) {
@@ -396,6 +429,7 @@ public final class Copy implements LocalCopy {
                     waiting = null;
                     elected(leader.term());
                     leader.start();
+                    var _ = context.calls().background(new BacklogLimiter(Copy.this, leader, context)::run);
                 }
             }
         }

@@ -10,11 +10,14 @@ import dev.tidelock.model.Value;
 import dev.tidelock.replication.Chunks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,8 @@ final class CopyChunks implements ChunkSink {
     private final Remote remote;
     private final Executor writers = DiskThreads.named("chunk-write");
     private final Executor readers = DiskThreads.named("chunk-read");
+    private final AtomicLong restores = new AtomicLong();
+    private final Semaphore news = new Semaphore(0);
     private volatile @Nullable Chunks files;
 
     CopyChunks(Remote remote) {
@@ -49,6 +54,30 @@ final class CopyChunks implements ChunkSink {
     /** The copy has opened its files, perhaps not for the first time. */
     void attach(Chunks opened) {
         files = opened;
+    }
+
+    /** The state has been replaced by one that lists chunks. */
+    void noteRestore() {
+        restores.incrementAndGet();
+        wakeRepair();
+    }
+
+    long restores() {
+        return restores.get();
+    }
+
+    void wakeRepair() {
+        news.release();
+    }
+
+    /** For {@link ChunkRepair}, between its rounds. */
+    void awaitNews(Duration longest) {
+        try {
+            var _ = news.tryAcquire(longest.toNanos(), TimeUnit.NANOSECONDS);
+            news.drainPermits();
+        } catch (InterruptedException e) {
+            throw Waiting.interrupted();
+        }
     }
 
     /** Fails with a {@link ClusterException} until the copy has opened its files. */
@@ -130,6 +159,7 @@ final class CopyChunks implements ChunkSink {
         try {
             return files().read(hash);
         } catch (IOException _) {
+            wakeRepair();
             return remote.fetch(hash);
         }
     }

@@ -89,6 +89,16 @@ public final class Gauges {
         // Sampling stands still while the disk hangs, and the copies then take no part.
         boolean stale = reportsExpiry.passed();
         reports.forEach(report -> addShard(all, stale ? report.stalled() : report));
+        all.add(gauge(
+                "disk_free_bytes",
+                "Free space on this disk",
+                Map.of(),
+                copies.space().freeBytes()));
+        all.add(gauge(
+                "disk_reserve_bytes",
+                "What backlogs must leave of that",
+                Map.of(),
+                copies.space().reserveBytes()));
         addTraffic(all);
         addConnectors(all);
         return all;
@@ -107,6 +117,16 @@ public final class Gauges {
                 report.lagging().size()));
         all.add(gauge("log_bytes", "The log on this disk", labels, report.logBytes()));
         all.add(gauge("inbox_bytes", "Input that waits for the engine", labels, host == null ? 0 : host.inboxBytes()));
+        Copy copy = copies.get(report.shard());
+        ChunkRepair.Findings chunks =
+                copy == null ? ChunkRepair.Findings.NONE : copy.repair().findings();
+        all.add(gauge("listed_chunks", "Chunk files that this copy needs", labels, chunks.listed()));
+        all.add(gauge("missing_chunks", "Those of them that it lacks", labels, chunks.missing()));
+        all.add(gauge(
+                "lost_chunks",
+                "Those that no copy has, at the leader",
+                labels,
+                report.leading() ? chunks.lost().size() : 0));
     }
 
     private void addTraffic(List<Reading> all) {

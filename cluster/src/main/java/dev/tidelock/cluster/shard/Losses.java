@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.common.collect.Multimaps;
+import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -124,5 +125,12 @@ final class Losses {
     private static String names(Collection<String> all) {
         String more = all.size() > NAMES_SHOWN ? " and " + (all.size() - NAMES_SHOWN) + " more" : "";
         return all.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")) + more;
+    }
+
+    /** @param holders see {@link dev.tidelock.engine.ShardState#holdersOf} */
+    static String waitingForChunks(int shard, Set<HashCode> lost, List<String> holders) {
+        return ("an operator, since no server that answers has %d of its chunks, such as groups/%s/data/chunks/%s. Takes stop at the gap in %s."
+                        + " Put the files back on any copy, or `purge` the buffer")
+                .formatted(lost.size(), Copy.groupId(shard), lost.iterator().next(), String.join(", ", holders));
     }
 }

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Release;
 import dev.tidelock.model.Value;
@@ -84,6 +85,7 @@ public final class Queries {
             boolean writing,
             long items,
             double fullness,
+            @Nullable StorageLimit storageLimit,
             @Nullable Long nextItem) {
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
@@ -95,6 +97,7 @@ public final class Queries {
                             end.kind() == End.Kind.PUSH,
                             end.waiting(),
                             end.fullness(),
+                            end.storageLimit(),
                             end.nextItem()));
         }
     }

@@ -78,6 +78,13 @@ public final class Regrouping {
         if (leaving) {
             throw Waiting.unavailable("server " + self + " has yet to hand over");
         }
+        // The copies that leave keep their files until the catalog hears that the move is over.
+        List<String> joiners =
+                shard.joiners().stream().filter(members::contains).toList();
+        if (!copy.machine().chunks().isEmpty()
+                && !copies.transfers().behind(shard.id(), joiners).isEmpty()) {
+            throw Waiting.unavailable("its new copies are still fetching chunks");
+        }
         return true;
     }
 }

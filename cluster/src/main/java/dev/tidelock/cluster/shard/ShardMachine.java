@@ -180,6 +180,11 @@ final class ShardMachine implements StateMachine {
         return hashes(listed);
     }
 
+    /** See {@link ShardState#holdersOf}. */
+    synchronized List<String> holdersOf(Set<HashCode> hashes) {
+        return current().holdersOf(chunk -> hashes.contains(chunk.hash()));
+    }
+
     private static Set<HashCode> hashes(Set<Chunk> chunks) {
         return chunks.stream().map(Chunk::hash).collect(ImmutableSet.toImmutableSet());
     }
@@ -243,6 +248,9 @@ final class ShardMachine implements StateMachine {
         backlog.clear();
         load = new Load();
         state = CommittedState.restore(snapshot, overflow, chunks);
+        if (!state.chunks().isEmpty()) {
+            chunks.noteRestore();
+        }
         installs = state.installs();
     }
 

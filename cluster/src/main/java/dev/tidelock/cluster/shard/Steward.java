@@ -256,9 +256,7 @@ public final class Steward implements AutoCloseable {
     private boolean isCatchingUp(int id, Catalog catalog) {
         Shard shard = catalog.shards().get(id);
         Copy copy = copies.get(id);
-        return shard != null
-                && shard.copies().contains(self)
-                && (copy == null || !copy.group().hasCaughtUp());
+        return shard != null && shard.copies().contains(self) && (copy == null || !copy.hasCaughtUp());
     }
 
     /** Stops the thread, and hands over the shards led here. */

@@ -3,6 +3,7 @@ package dev.tidelock.engine.buffer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
@@ -179,6 +180,16 @@ public final class BufferEnd extends OwnEnd {
         return weight != null && weight.isOverLimit();
     }
 
+    /** Null unless one of those limits holds back its writers. */
+    public @Nullable StorageLimit storageLimit() {
+        return region.part.backlog.limitOf(store.items());
+    }
+
+    /** Whether items that the other half holds should stay there. A change needs them to cross, and that adds to no backlog. */
+    boolean refusesCrossing() {
+        return weight != null && weight.isOverLimit() && (!weight.hasMemory() || region.part.backlog.isDiskFull());
+    }
+
     /** The greater of the shares of its places and of its bytes that are in use. */
     public double fullness() {
         if (weight == null) {
@@ -317,6 +328,7 @@ public final class BufferEnd extends OwnEnd {
         private @Nullable Pager pager;
 
         private long listBytes;
+        private long backlogBytes;
 
         Weight() {
             super(region.part, Budget.Kind.LOOSE_ITEMS);
@@ -325,6 +337,8 @@ public final class BufferEnd extends OwnEnd {
         /** Returns whether {@link #isOverLimit} has changed. */
         boolean weigh() {
             var items = store.items();
+            region.part.backlog.add(items.bytes() - backlogBytes);
+            backlogBytes = items.bytes();
             boolean isLong = items.hasChunks()
                     || items.heapBytes() > region.context.host.chunks().headBytes();
             if (pager != null || (isLong && (isSplit() || twin != null))) {
@@ -343,6 +357,10 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         protected boolean hasRoom() {
+            return hasMemory() && storageLimit() == null;
+        }
+
+        boolean hasMemory() {
             return super.hasRoom()
                     && store.items().looseBytes() <= Limits.BUFFER_BYTES
                     && (listBytes == 0 || lists().allows(listBytes));

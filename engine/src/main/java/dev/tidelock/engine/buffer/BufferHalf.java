@@ -245,6 +245,7 @@ abstract sealed class BufferHalf {
     /** Has the buffer's items, and grants its free places as credit. */
     static final class Reading extends BufferHalf {
 
+        private final Chore reportAgain = new Chore(context.timers.afterMillis(100), report::schedule);
         private final Runnable rewind = this::rewind;
         private boolean rewinds;
 
@@ -263,9 +264,13 @@ abstract sealed class BufferHalf {
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
                     .setLimit(end.placesLimit())
-                    .setPaused(end.isOverLimit())
+                    .setPaused(end.refusesCrossing())
                     .setRewinds(rewinds);
             rewinds = false;
+            if (credit.getPaused() && end.storageLimit() != null && end.region.part.isAlive()) {
+                // The end may stay over its limit when the pause is over, and so hear of no change.
+                reportAgain.schedule();
+            }
 
             context.afterCommit(() ->
                     context.closing.add(() -> send(Messages.Message.newBuilder().setCredit(credit))));

@@ -44,6 +44,7 @@ public final class LivePart {
     public final RoundLoad rounds;
     public final Budget budget;
     public final Account account;
+    public final BacklogQuota backlog;
     public final Tracers tracers;
     public final Revisions revisions;
     public long waitingBytes;
@@ -77,6 +78,7 @@ public final class LivePart {
         store.countSharing();
         this.account = new Account(budget, store);
         this.rounds = new RoundLoad(this);
+        this.backlog = new BacklogQuota(store, isSpread, account::review);
         this.changedInRecord = new long[store.ends().size()];
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));

@@ -25,6 +25,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
@@ -83,6 +84,11 @@ public final class CommittedState implements ShardState {
     @Override
     public Set<Chunk> chunks() {
         return store.chunks();
+    }
+
+    @Override
+    public List<String> holdersOf(Predicate<Chunk> wanted) {
+        return store.holdersOf(wanted);
     }
 
     @Override

@@ -95,6 +95,7 @@ final class Inspection {
                 capacity,
                 end instanceof BufferEnd buffered ? buffered.fullness() : 0,
                 end.isOverLimit(),
+                end instanceof BufferEnd buffered ? buffered.storageLimit() : null,
                 nextItem,
                 clients,
                 end instanceof PortEnd port ? port.whyClosedToNewClients() : null);

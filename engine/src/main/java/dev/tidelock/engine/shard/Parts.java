@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
@@ -397,6 +398,18 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         if (budget.stepBytes() > stepBytesBefore) {
             alive().forEach(AssembledPart::searchAgain);
         }
+    }
+
+    @Override
+    public List<BacklogUse> backlogUses() {
+        return alive().stream()
+                .flatMap(part -> part.live.backlog.use().stream())
+                .toList();
+    }
+
+    @Override
+    public void limitBacklogs(long bufferDiskBytes, Map<Long, Long> partBytes) {
+        alive().forEach(part -> part.live.backlog.limit(bufferDiskBytes, partBytes.get(part.live.deployment())));
     }
 
     @Override

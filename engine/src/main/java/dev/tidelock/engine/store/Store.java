@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of a shard. Leaders, followers and recovery all change it through {@link #apply}. */
@@ -125,6 +126,18 @@ public final class Store {
         Set<Chunk> chunks = new LinkedHashSet<>();
         parts().forEach(part -> part.forEachChunk(chunks::add));
         return chunks;
+    }
+
+    /** See {@link dev.tidelock.engine.ShardState#holdersOf}. */
+    public List<String> holdersOf(Predicate<Chunk> wanted) {
+        Set<String> holders = new LinkedHashSet<>();
+        parts().forEach(part -> part.ends()
+                .forEach(end -> end.items().forEachChunk(chunk -> {
+                    if (wanted.test(chunk)) {
+                        holders.add(part.part().connector() + " " + end.end().name());
+                    }
+                })));
+        return List.copyOf(holders);
     }
 
     /** A copy that shares only immutable objects with this store. */

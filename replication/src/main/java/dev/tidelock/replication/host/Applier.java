@@ -65,6 +65,10 @@ final class Applier {
         return servingTerm;
     }
 
+    long deliveredIndex() {
+        return deliveredIndex;
+    }
+
     long appliedIndex() {
         return appliedIndex;
     }

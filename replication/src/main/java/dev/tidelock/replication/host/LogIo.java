@@ -65,6 +65,7 @@ final class LogIo {
                 }
                 case Write.Restart restart -> log.restartAt(restart.nextIndex());
                 case Write.Release release -> log.releaseBefore(release.firstIndex());
+                case Write.Shrink _ -> log.shrink();
                 case Write.Committed(var known) -> run.storage.history().saveCommitted(known.term(), known.index());
                 case Write.Complete _ -> run.storage.markComplete();
             }

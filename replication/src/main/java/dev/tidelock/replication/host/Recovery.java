@@ -23,9 +23,11 @@ record Recovery(Storage storage, Stored stored) {
      * Opens the files. Records of another cluster are set aside first.
      *
      * @param repair see {@link Storage.Options}
+     * @param forced whether an operator has named the survivors, so that no other copy may have what damage has cost
      * @param stray whether the records are of another history than the group's, and so to be set aside too
      */
-    static Recovery open(Setting setting, boolean repair, boolean failedBefore, boolean stray) throws IOException {
+    static Recovery open(Setting setting, boolean repair, boolean forced, boolean failedBefore, boolean stray)
+            throws IOException {
         Disk disk = setting.surroundings.disk();
         if (failedBefore
                 && disk.kind(setting.directory) != Disk.Kind.NOTHING
@@ -50,6 +52,9 @@ record Recovery(Storage storage, Stored stored) {
                 adopt(Checkpoint.ofLabel(snapshot.label()), storage.log(), stored);
             }
             storage.history().saveClusterId(clusterId);
+            if (storage.isIncomplete() && !forced) {
+                storage.reclaimChunks();
+            }
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;

@@ -90,7 +90,7 @@ public final class Replica implements Group {
         stray = false;
         setting.writer.execute(() -> {
             try {
-                Recovery recovery = Recovery.open(setting, repair, again, afresh);
+                Recovery recovery = Recovery.open(setting, repair, used.forced(), again, afresh);
                 loop.execute(() -> begin(used, recovery));
             } catch (IOException | RuntimeException e) {
                 loop.execute(() -> couldNotOpen(used, e));
@@ -292,6 +292,11 @@ public final class Replica implements Group {
         return forced.orTimeout(FORCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(
                         new IOException(id() + " is still waiting for " + status().waitingFor())));
+    }
+
+    @Override
+    public void setShortOfSpace(boolean isShort) {
+        setting.shortOfSpace = isShort;
     }
 
     @Override

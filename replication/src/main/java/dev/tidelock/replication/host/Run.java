@@ -42,6 +42,7 @@ final class Run implements Host {
     private final Snapshots snapshots;
     private final Applier applier;
     private final Changes changes;
+    private final Compaction compaction;
     private final Loop.Alarm alarm;
     private final Runnable onAdmitted;
     private final Consumer<Exception> onFailure;
@@ -63,6 +64,7 @@ final class Run implements Host {
         snapshots = new Snapshots(this);
         applier = new Applier(this, snapshots);
         changes = new Changes(this, applier);
+        compaction = new Compaction(this, snapshots, applier);
         alarm = setting.loop.alarm(this::tick);
     }
 
@@ -211,6 +213,7 @@ final class Run implements Host {
         raft.stop(reason);
         applier.endTerm();
         changes.abandon(reason);
+        compaction.close();
         snapshots.close();
         setting.writer.execute(() -> {
             try {

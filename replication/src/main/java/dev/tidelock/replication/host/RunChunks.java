@@ -75,6 +75,16 @@ final class RunChunks implements Chunks {
     }
 
     @Override
+    public boolean link(HashCode hash, Chunks source) throws IOException {
+        return source instanceof RunChunks other && store.link(hash, other.store);
+    }
+
+    @Override
+    public void checkNames() throws IOException {
+        store.checkNames();
+    }
+
+    @Override
     public void sync() throws IOException {
         for (HashCode hash : List.copyOf(unwritten.keySet())) {
             write(hash);

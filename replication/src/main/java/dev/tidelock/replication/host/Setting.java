@@ -29,6 +29,9 @@ final class Setting {
     /** Opens, changes and closes the files, but for snapshots. */
     final Executor writer;
 
+    /** See {@link dev.tidelock.replication.Group#setShortOfSpace}. */
+    volatile boolean shortOfSpace;
+
     Setting(
             Surroundings surroundings,
             Post post,

@@ -66,6 +66,10 @@ final class SnapshotFetch {
         ask(begun);
     }
 
+    boolean isUnderWay() {
+        return transfer != null && (transfer.writing || run.nowNanos() - transfer.askedNanos < patienceNanos);
+    }
+
     private void ask(Transfer running) {
         running.writing = false;
         running.askedNanos = run.nowNanos();

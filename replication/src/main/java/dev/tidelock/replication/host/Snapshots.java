@@ -23,6 +23,8 @@ final class Snapshots {
     /** Keeps snapshots a small share of what is written, and gives a copy time to fetch one and catch up. */
     private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
 
+    private static final int SOONER_IF_SHORT = 4;
+
     private final Run run;
     private final SnapshotStore store;
     private final Executor writer;
@@ -33,6 +35,8 @@ final class Snapshots {
     private final double earliness;
 
     private long bytesSinceLast;
+    private long deliveredBytes;
+    private long replayedIndex = Long.MAX_VALUE;
     private long lastBytes;
     private boolean taking;
 
@@ -47,19 +51,53 @@ final class Snapshots {
 
     void count(Entry delivered) {
         bytesSinceLast += delivered.weight();
+        deliveredBytes += delivered.weight();
+    }
+
+    long deliveredBytes() {
+        return deliveredBytes;
+    }
+
+    long lastBytes() {
+        return lastBytes;
     }
 
     /** Call just after the entry has been handed to the strand. */
     void takeIfDue(long index) {
+        boolean shortOfSpace = run.setting.shortOfSpace;
         long dueBytes = Math.max(run.setting.options.snapshotAfterBytes(), LOG_BYTES_PER_SNAPSHOT_BYTE * lastBytes);
-        if (taking || bytesSinceLast < earliness * dueBytes || index < run.raft.baseIndex()) {
-            return;
+        if (bytesSinceLast >= earliness * dueBytes / (shortOfSpace ? SOONER_IF_SHORT : 1) && canTake(index)) {
+            take(index, shortOfSpace);
         }
+    }
+
+    /** Takes one that is not due, of the last entry handed to the strand. Returns false if it cannot now. */
+    boolean takeEarly(long index, boolean shrinksLog) {
+        boolean possible = canTake(index) && !fetch.isUnderWay() && hasReplayed(index);
+        if (possible) {
+            take(index, shrinksLog || run.setting.shortOfSpace);
+        }
+        return possible;
+    }
+
+    private boolean canTake(long index) {
+        return !taking && index >= run.raft.baseIndex();
+    }
+
+    /** Until then, a record that is still to be applied again may list a chunk that was fetched for it before the restart. */
+    private boolean hasReplayed(long index) {
+        if (run.raft.hasCaughtUp()) {
+            replayedIndex = Math.min(replayedIndex, run.raft.lastPosition().index());
+        }
+        return index >= replayedIndex;
+    }
+
+    private void take(long index, boolean shrinksLog) {
         fetch.abandon();
         taking = true;
         bytesSinceLast = 0;
         Checkpoint checkpoint = run.raft.checkpointAt(index);
-        boolean sweeps = run.raft.hasCaughtUp() && index >= run.raft.commitIndex();
+        boolean sweeps = hasReplayed(index);
         run.onMachineStrand(() -> {
             if (!run.setting.machine.canSnapshot()) {
                 run.post(() -> taking = false);
@@ -67,26 +105,33 @@ final class Snapshots {
             }
             long mark = run.storage.chunks().mark();
             StateMachine.Snapshot state = run.setting.machine.snapshot();
-            run.offLoop(writer, () -> save(checkpoint, state, sweeps ? mark : 0));
+            run.offLoop(writer, () -> {
+                try {
+                    save(checkpoint, state);
+                    if (shrinksLog) {
+                        run.post(run.raft::shrinkLog);
+                    }
+                    if (sweeps && index == store.index()) {
+                        run.storage.chunks().sweep(Sets.union(state.chunks(), run.setting.machine.chunks()), mark);
+                    }
+                } catch (IOException e) {
+                    // The log still holds everything that no snapshot does.
+                    LOG.warn("Cannot write a snapshot of {}: {}", run.setting.groupId, e.getMessage());
+                }
+                run.post(() -> taking = false);
+            });
         });
     }
 
-    private void save(Checkpoint checkpoint, StateMachine.Snapshot state, long mark) {
-        try {
-            if (checkpoint.index() > store.index()) {
-                run.chunks.sync();
-                long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
-                run.post(() -> {
-                    lastBytes = bytes;
-                    run.raft.snapshotSaved(checkpoint);
-                });
-                run.storage.chunks().sweep(Sets.union(state.chunks(), run.setting.machine.chunks()), mark);
-            }
-        } catch (IOException e) {
-            // The log still holds everything.
-            LOG.warn("Cannot write a snapshot of {}: {}", run.setting.groupId, e.getMessage());
+    private void save(Checkpoint checkpoint, StateMachine.Snapshot state) throws IOException {
+        if (checkpoint.index() > store.index()) {
+            run.chunks.sync();
+            long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
+            run.post(() -> {
+                lastBytes = bytes;
+                run.raft.snapshotSaved(checkpoint);
+            });
         }
-        run.post(() -> taking = false);
     }
 
     /** Restores the latest, and gives its index to one listener on the strand and then to one on the loop. */

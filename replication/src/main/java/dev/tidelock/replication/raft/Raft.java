@@ -234,6 +234,13 @@ public final class Raft {
         noteIfComplete();
     }
 
+    /** Deletes the log that the latest snapshot covers, but for what a follower is still being sent. */
+    public void shrinkLog() {
+        log.releaseThrough(
+                Math.min(log.snapshot().index(), leading == null ? Long.MAX_VALUE : leading.sentToAllIndex()));
+        writes.issue(new Write.Shrink());
+    }
+
     /** Tells the followers, if there are any, that this copy is going away. */
     public void stop(String reason) {
         if (leading != null) {

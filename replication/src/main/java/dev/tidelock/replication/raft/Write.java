@@ -17,6 +17,9 @@ public sealed interface Write {
     /** A saved snapshot covers the entries before this one, and they will not be read again. */
     record Release(long firstIndex) implements Write {}
 
+    /** The files of released entries are deleted, rather than kept for reuse. */
+    record Shrink() implements Write {}
+
     /** See {@link KnownCommit}. */
     record Committed(Position position) implements Write {}
 

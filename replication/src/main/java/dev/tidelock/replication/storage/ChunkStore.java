@@ -1,7 +1,9 @@
 package dev.tidelock.replication.storage;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -10,11 +12,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +46,7 @@ public final class ChunkStore implements Closeable {
     // Guarded by this, which is never held while the disk works. For each file, the mark at which it was last put or
     // renewed.
     private final Map<HashCode, Long> stored = new HashMap<>();
+    private final Set<HashCode> unreadable = new HashSet<>();
     private final Multiset<HashCode> pinned = HashMultiset.create();
     private long marks;
 
@@ -74,11 +79,7 @@ public final class ChunkStore implements Closeable {
                 file.write(0, ByteBuffer.wrap(content));
                 file.sync();
             }
-            synchronized (naming) {
-                requireOpen();
-                disk.rename(draft, path(hash));
-                add(hash);
-            }
+            publish(draft, hash);
         } finally {
             disk.delete(draft);
         }
@@ -101,7 +102,7 @@ public final class ChunkStore implements Closeable {
                 add(hash);
                 return content;
             } catch (IOException e) {
-                if (remove(hash)) {
+                if (noteUnreadable(hash)) {
                     LOG.error("Cannot read a chunk, which must come from another copy: {}", e.getMessage());
                 }
                 throw e;
@@ -156,26 +157,76 @@ public final class ChunkStore implements Closeable {
         return ++marks;
     }
 
-    /** The files that are neither in use nor pinned. */
-    public synchronized List<HashCode> unused(Set<HashCode> inUse) {
-        return stored.keySet().stream()
-                .filter(hash -> !inUse.contains(hash) && !pinned.contains(hash))
-                .toList();
+    /** Whether any file is neither in use nor pinned. */
+    public synchronized boolean hasUnused(Set<HashCode> inUse) {
+        return Stream.concat(stored.keySet().stream(), unreadable.stream())
+                .anyMatch(hash -> !inUse.contains(hash) && !pinned.contains(hash));
     }
 
     /** Deletes the files that are not in use, unless they are pinned or have been put since the mark. */
     public void sweep(Set<HashCode> inUse, long mark) throws IOException {
-        for (Path path : disk.list(directory)) {
-            String name = path.getFileName().toString();
-            if (NAME.matcher(name).matches() && !inUse.contains(HashCode.fromString(name))) {
-                synchronized (naming) {
-                    requireOpen();
-                    if (release(HashCode.fromString(name), mark)) {
-                        disk.remove(path);
-                    }
+        for (HashCode hash : Sets.difference(known(), inUse)) {
+            synchronized (naming) {
+                requireOpen();
+                if (release(hash, mark) && disk.kind(path(hash)) == Disk.Kind.FILE) {
+                    disk.remove(path(hash));
                 }
             }
         }
+    }
+
+    /** Notices files that have been deleted from outside, without reading the others. */
+    public void checkNames() throws IOException {
+        synchronized (naming) {
+            requireOpen();
+            if (disk.kind(directory) == Disk.Kind.NOTHING) {
+                disk.ensureDirectory(directory);
+            }
+        }
+        for (HashCode hash : Sets.difference(known(), namesIn(directory))) {
+            try {
+                var _ = read(hash);
+            } catch (DamagedException _) {
+                // It now counts as absent.
+            }
+        }
+    }
+
+    /** Shares another store's file, so that it takes no more space. Returns false if that cannot be done. */
+    public boolean link(HashCode hash, ChunkStore source) throws IOException {
+        synchronized (naming) {
+            requireOpen();
+            boolean linked = source.contains(hash) && disk.hardLink(source.path(hash), path(hash));
+            if (linked) {
+                add(hash);
+            }
+            return linked;
+        }
+    }
+
+    /** Moves the chunks of a closed store's folder here, if there is one. */
+    void takeOver(Path folder) throws IOException {
+        if (disk.kind(folder) == Disk.Kind.DIRECTORY) {
+            for (HashCode hash : namesIn(folder)) {
+                publish(folder.resolve(hash.toString()), hash);
+            }
+        }
+    }
+
+    private void publish(Path file, HashCode hash) throws IOException {
+        synchronized (naming) {
+            requireOpen();
+            disk.rename(file, path(hash));
+            add(hash);
+        }
+    }
+
+    private Set<HashCode> namesIn(Path folder) throws IOException {
+        return disk.list(folder).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(NAME.asMatchPredicate())
+                .map(HashCode::fromString)
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     /** A put or a sweep that is under way can no longer change which chunks there are. */
@@ -190,8 +241,13 @@ public final class ChunkStore implements Closeable {
         boolean free = !pinned.contains(hash) && stored.getOrDefault(hash, 0L) < mark;
         if (free) {
             stored.remove(hash);
+            unreadable.remove(hash);
         }
         return free;
+    }
+
+    private synchronized Set<HashCode> known() {
+        return Sets.union(stored.keySet(), unreadable).immutableCopy();
     }
 
     private synchronized int count() {
@@ -204,10 +260,11 @@ public final class ChunkStore implements Closeable {
 
     private synchronized void add(HashCode hash) {
         stored.put(hash, mark());
+        unreadable.remove(hash);
     }
 
-    private synchronized boolean remove(HashCode hash) {
-        return stored.remove(hash) != null;
+    private synchronized boolean noteUnreadable(HashCode hash) {
+        return stored.remove(hash) != null && unreadable.add(hash);
     }
 
     private void requireOpen() throws IOException {

@@ -65,6 +65,11 @@ public interface Disk {
     /** Replaces a file of that name. */
     void rename(Path from, Path to) throws IOException;
 
+    /** Gives a file a second name. Returns false if the file system cannot. */
+    default boolean hardLink(Path existing, Path name) throws IOException {
+        return false;
+    }
+
     /** Removes a file, or a directory with all that it holds. */
     void remove(Path path) throws IOException;
 

@@ -166,8 +166,17 @@ public final class Log implements Closeable {
             return;
         }
         firstNeededIndex = index;
+        deleteSpares(MAX_SPARE_SEGMENTS);
+    }
+
+    /** Deletes the files that hold only released entries. */
+    public void shrink() throws IOException {
+        deleteSpares(0);
+    }
+
+    private void deleteSpares(int kept) throws IOException {
         fuse.guard(() -> {
-            while (obsoleteSegments() > MAX_SPARE_SEGMENTS) {
+            while (obsoleteSegments() > kept) {
                 disk.delete(detach(segments.firstEntry().getValue()));
             }
         });

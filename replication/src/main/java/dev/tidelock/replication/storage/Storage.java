@@ -24,6 +24,7 @@ public final class Storage implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
     private static final String INCOMPLETE = "incomplete";
     private static final String ASIDE = "damaged";
+    private static final String CHUNKS = "chunks";
 
     private final Disk disk;
     private final Path directory;
@@ -69,7 +70,7 @@ public final class Storage implements Closeable {
             votes = opened.register(new VoteFile(disk, folder.vote()));
             incomplete = disk.kind(directory.resolve(INCOMPLETE)) != Disk.Kind.NOTHING;
             snapshots = openSnapshots();
-            chunks = new ChunkStore(disk, data.resolve("chunks"));
+            chunks = new ChunkStore(disk, data.resolve(CHUNKS));
             history = opened.register(new HistoryFile(disk, data));
             // This also saves the name of the history.
             log = openLog(reader);
@@ -170,6 +171,11 @@ public final class Storage implements Closeable {
 
     public ChunkStore chunks() {
         return chunks;
+    }
+
+    /** Takes back the chunks that went aside with a damaged snapshot, since its replacement will list most of them. */
+    public void reclaimChunks() throws IOException {
+        chunks.takeOver(aside.resolve(CHUNKS));
     }
 
     /** Whether damage has cost it records, at this start or an earlier one, and it has not caught up since. */

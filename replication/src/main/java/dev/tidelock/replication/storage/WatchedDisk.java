@@ -88,6 +88,11 @@ public final class WatchedDisk implements Disk {
     }
 
     @Override
+    public boolean hardLink(Path existing, Path name) throws IOException {
+        return ask(() -> disk.hardLink(existing, name));
+    }
+
+    @Override
     public void remove(Path path) throws IOException {
         watch(() -> disk.remove(path));
     }

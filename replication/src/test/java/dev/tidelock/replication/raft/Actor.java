@@ -119,6 +119,7 @@ final class Actor implements Host {
             case Write.Restart _ -> entries.clear();
             case Write.Release release -> entries.headMap(release.firstIndex()).clear();
             case Write.Committed known -> committed = known.position();
+            case Write.Shrink _ -> {}
             case Write.Complete _ -> {}
         }
     }

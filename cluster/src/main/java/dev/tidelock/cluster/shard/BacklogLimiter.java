@@ -1,0 +1,152 @@
+package dev.tidelock.cluster.shard;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.BacklogUse;
+import dev.tidelock.replication.GroupStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tells one leader's engine how far its backlogs may grow, on a virtual thread, throughout a term.
+ *
+ * <ul>
+ *   <li>A buffer may keep a multiple of the room that is left on the fullest of the shard's disks. As the room shrinks, the
+ *       largest buffer meets that first, and leaves the rest to smaller ones. No shard need know what another holds.
+ *   <li>The parts of a connector with {@code --max-bytes} may each add an equal share of what is left of it.
+ * </ul>
+ */
+public final class BacklogLimiter {
+    /** A lone backlog stops when it has taken 16 of 17 parts of the room. */
+    private static final int BYTES_PER_BYTE_OF_ROOM = 16;
+
+    private static final Duration SHARE_EVERY = Duration.ofMillis(200);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** Asks a server that runs a copy of this shard how many more bytes of backlogs its disk can take. */
+    public static final Method<Integer, Long> ROOM = new Method<>("disk-room", Integer.class, Long.class);
+
+    private record Uses(List<BacklogUse> all) {}
+
+    private static final Method<Integer, Uses> USES = new Method<>("backlog-uses", Integer.class, Uses.class);
+
+    private final Copy copy;
+    private final EngineHost host;
+    private final Copy.Context context;
+
+    // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
+    private final Map<String, Long> rooms = new ConcurrentHashMap<>();
+    private final Map<Integer, Uses> elsewhere = new ConcurrentHashMap<>();
+
+    BacklogLimiter(Copy copy, EngineHost host, Copy.Context context) {
+        this.copy = copy;
+        this.host = host;
+        this.context = context;
+    }
+
+    public static void serve(Calls calls, Copies copies) {
+        calls.serve(ROOM, shard -> {
+            // The shard goes on without a copy whose disk has failed or filled up altogether.
+            Copy copy = copies.get(shard);
+            boolean stopped = copy == null || copy.group().status().role() == GroupStatus.Role.STOPPED;
+            return stopped ? Long.MAX_VALUE : copies.space().roomBytes();
+        });
+        calls.serve(USES, shard -> usesAt(copies.requireHost(shard)));
+    }
+
+    private static Uses usesAt(EngineHost host) {
+        return Waiting.result(
+                host.ask((engine, done) -> done.complete(new Uses(engine.admin().backlogUses()))));
+    }
+
+    void run() {
+        try {
+            while (!host.ended()) {
+                Waiting.sleep(round());
+            }
+        } catch (ClusterException _) {
+            // The term has ended, or the server is stopping.
+        }
+    }
+
+    /** Returns the time until the next. */
+    private Duration round() {
+        long roomBytes = leastRoomBytes();
+        Map<Long, Long> partBytes = new HashMap<>();
+        Set<Integer> neighbours = new HashSet<>();
+        for (BacklogUse use : usesAt(host).all()) {
+            Set<Integer> others = otherShards(use);
+            if (!others.isEmpty()) {
+                neighbours.addAll(others);
+                share(use, others).ifPresent(bytes -> partBytes.put(use.deployment(), bytes));
+            }
+        }
+        neighbours.forEach(this::askUses);
+        long bufferDiskBytes = LongMath.saturatedMultiply(BYTES_PER_BYTE_OF_ROOM, roomBytes);
+        host.submit(0, engine -> engine.admin().limitBacklogs(bufferDiskBytes, partBytes));
+        Duration life = DiskSpace.lifeOf(rooms.isEmpty() ? 0 : roomBytes);
+        return neighbours.isEmpty() ? life : Comparators.min(life, SHARE_EVERY);
+    }
+
+    private long leastRoomBytes() {
+        GroupStatus status = copy.group().status();
+        rooms.keySet().retainAll(status.members());
+        for (GroupStatus.Copy member : status.copies()) {
+            var _ = context.calls()
+                    .start(member.serverId(), ROOM, copy.shard(), PATIENCE)
+                    .whenComplete((room, _) -> {
+                        if (room != null) {
+                            rooms.put(member.serverId(), room);
+                        } else if (!member.caughtUp()) {
+                            rooms.remove(member.serverId());
+                        }
+                    });
+        }
+        return rooms.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    }
+
+    private Set<Integer> otherShards(BacklogUse use) {
+        return Stream.ofNullable(context.view().get().deployments().get(use.connector()))
+                .flatMap(deployment -> Stream.of(deployment.layout(), deployment.other()))
+                .filter(layout -> layout != null && layout.id() == use.deployment())
+                .flatMap(layout -> layout.shards().stream())
+                .filter(shard -> shard != copy.shard())
+                .collect(Collectors.toSet());
+    }
+
+    /** Empty until each of the other shards has answered, or failed to. */
+    private OptionalLong share(BacklogUse own, Set<Integer> others) {
+        if (!elsewhere.keySet().containsAll(others)) {
+            return OptionalLong.empty();
+        }
+        long othersBytes = Maps.filterKeys(elsewhere, others::contains).values().stream()
+                .flatMap(uses -> uses.all().stream())
+                .filter(use -> use.deployment() == own.deployment())
+                .mapToLong(BacklogUse::bytes)
+                .sum();
+        return OptionalLong.of(own.bytes() + (own.maxBytes() - own.bytes() - othersBytes) / (1 + others.size()));
+    }
+
+    private void askUses(int shard) {
+        String leader = context.leaders().leader(shard);
+        CompletableFuture<Uses> reply = leader == null
+                ? CompletableFuture.failedFuture(Waiting.unavailable("it has no leader"))
+                : context.calls().start(leader, USES, shard, PATIENCE);
+        var _ = reply.exceptionally(_ -> elsewhere.getOrDefault(shard, new Uses(List.of())))
+                .thenAccept(uses -> elsewhere.put(shard, uses));
+    }
+}

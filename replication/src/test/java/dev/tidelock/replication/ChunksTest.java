@@ -1,0 +1,162 @@
+package dev.tidelock.replication;
+
+import static dev.tidelock.net.Await.eventually;
+import static dev.tidelock.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.tidelock.replication.storage.Disk;
+import dev.tidelock.replication.storage.FakeDisk;
+import dev.tidelock.replication.storage.FakeDisk.Fault;
+import dev.tidelock.replication.storage.FakeDisk.Operation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Groups whose every record makes a chunk. Nothing here fetches chunks, so each copy must keep its own. */
+@Timeout(120)
+class ChunksTest {
+    private static final int SNAPSHOT_AFTER_BYTES = 1 << 20;
+
+    private final Map<String, FakeDisk> disks = new HashMap<>();
+    private TestCluster cluster;
+
+    @BeforeEach
+    void createCluster(@TempDir Path root) throws IOException {
+        cluster = new TestCluster(root, new ReplicationOptions(SNAPSHOT_AFTER_BYTES, Duration.ofMillis(50)));
+        cluster.chunksKept = Integer.MAX_VALUE;
+        ABC.forEach(id -> cluster.disks.put(id, disk(id)));
+    }
+
+    @AfterEach
+    void closeCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aPowerCutLosesNoChunkThatASnapshotLists() throws IOException {
+        for (int cut = 0; cut < 6; cut++) {
+            var _ = cluster.start("a", List.of("a"));
+            cluster.commit(25, 64 << 10);
+            disk("a").inject(_ -> Fault.DEAD);
+            cluster.kill("a");
+            disk("a").losePower();
+        }
+        Ledger ledger = cluster.start("a", List.of("a")).ledger();
+        cluster.assertAllAgree();
+        assertThat(ledger.restores()).isPositive();
+        ledger.readAllChunks();
+    }
+
+    @Test
+    void aChunkWhoseSyncFailedIsWrittenAgainFromTheLog() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(5);
+        cluster.assertAllAgree();
+        String follower = cluster.others(cluster.leader().id()).getFirst();
+        disk(follower)
+                .inject(call -> call.operation() == Operation.SYNC && isChunk(call.path()) ? Fault.ERROR : Fault.NONE);
+        cluster.commit(5);
+        eventually(() -> assertThat(cluster.status(follower).role()).isEqualTo(GroupStatus.Role.STOPPED));
+        disk(follower).heal();
+        cluster.assertAllAgree();
+        disk(follower).evictPages();
+        cluster.server(follower).ledger().readAllChunks();
+    }
+
+    @Test
+    void aFollowerAppliesNoFasterThanItsDiskTakesChunks() throws IOException {
+        var stalled = new AtomicReference<Path>(Path.of("nowhere"));
+        var freed = new CompletableFuture<Void>();
+        ABC.forEach(id -> cluster.disks.put(id, Reflection.newProxy(Disk.class, (_, method, arguments) -> {
+            if (method.getName().equals("openToWrite") && ((Path) arguments[0]).startsWith(stalled.get())) {
+                freed.join();
+            }
+            return method.invoke(disk(id), arguments);
+        })));
+        cluster.start("a", "b", "c");
+        String follower = cluster.others(cluster.leader().id()).getFirst();
+        stalled.set(chunks(follower));
+        try {
+            for (int record = 0; record < 40; record++) {
+                cluster.commit(1);
+            }
+            eventually(() -> assertThat(cluster.status(follower).lastIndex()).isGreaterThan(40));
+            assertThat(cluster.server(follower).ledger().numbers()).hasSizeLessThan(30);
+        } finally {
+            freed.complete(null);
+        }
+        cluster.assertAllAgree();
+        cluster.server(follower).ledger().readAllChunks();
+    }
+
+    @Test
+    void aQuietCopyDeletesItsLogAndTheChunksThatAreNeitherListedNorPinned() throws IOException {
+        cluster.chunksKept = 3;
+        Ledger ledger = cluster.start("a", List.of("a")).ledger();
+        cluster.commit(1);
+        Runnable unpin = ledger.files().pin(ledger.chunks());
+        for (int record = 0; record < 10; record++) {
+            cluster.commit(1, 64 << 10);
+        }
+        eventually(() -> {
+            assertThat(cluster.status("a").logBytes()).isLessThan(SNAPSHOT_AFTER_BYTES / 3);
+            assertThat(chunkFiles("a")).hasSize(4);
+        });
+        unpin.run();
+        eventually(() -> assertThat(chunkFiles("a")).hasSize(3));
+        ledger.readAllChunks();
+    }
+
+    @Test
+    void aCopyWhoseSnapshotIsDamagedKeepsItsChunks() throws IOException {
+        cluster.start("a", "b", "c");
+        for (int record = 0; record < 10; record++) {
+            cluster.commit(1, 64 << 10);
+            cluster.assertAllAgree();
+        }
+        eventually(() -> assertThat(ABC).allMatch(id -> cluster.status(id).logBytes() < SNAPSHOT_AFTER_BYTES / 3));
+        cluster.kill("c");
+        Path snapshot = disk("c").list(cluster.folder("c").resolve("data/snapshots")).stream()
+                .filter(folder -> !folder.endsWith("temp"))
+                .findFirst()
+                .orElseThrow();
+        disk("c").flipBit(snapshot.resolve("state"), 20);
+        cluster.start("c");
+        cluster.assertAllAgree();
+        assertThat(disk("c").kind(cluster.folder("c").resolve("damaged/chunks")))
+                .isEqualTo(Disk.Kind.DIRECTORY);
+        cluster.server("c").ledger().readAllChunks();
+    }
+
+    private FakeDisk disk(String id) {
+        return disks.computeIfAbsent(id, _ -> new FakeDisk(id.hashCode(), 4096));
+    }
+
+    private Path chunks(String id) {
+        return cluster.folder(id).resolve("data/chunks");
+    }
+
+    private List<Path> chunkFiles(String id) {
+        try {
+            return disk(id).list(chunks(id));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean isChunk(Path path) {
+        return path.toString().contains("/chunks/");
+    }
+}
