@@ -7,7 +7,7 @@ A buffer's reading half gets items while its third copy is down. The other two t
 import shutil
 
 from backup_load import complete
-from backups import copy
+from backups import adopt_copies
 from cluster import QUEUE, Cluster, Verdict, require, run, until
 
 ITEMS = [1, 2, 3, 4, 5]
@@ -15,16 +15,6 @@ ITEMS = [1, 2, 3, 4, 5]
 
 def put(cluster: Cluster, item: int) -> None:
     complete(cluster, "put", {"port": "q/in", "client": "writer", "seq": item, "value": item}).check()
-
-
-def adopt_copies(cluster: Cluster) -> None:
-    cluster.down().check()
-    for server in cluster.servers:
-        copy(server.data, cluster.root / "copy")
-        copy(cluster.root / "copy", server.data)
-    cluster.up()
-    cluster.cli("adopt", "--yes").check()
-    cluster.up().check()
 
 
 def case() -> Verdict:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import QUEUE, Answer, background, now, require, say, until
+from cluster import QUEUE, Answer, Cluster, background, now, require, say, until
 from servers_by_hand import ByHand
 
 SEEDS = [0, 1, 2]
@@ -28,6 +28,16 @@ def copy(source: Path, target: Path) -> None:
     if source.exists():
         target.parent.mkdir(parents=True, exist_ok=True)
         subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+def adopt_copies(cluster: Cluster) -> None:
+    cluster.down().check()
+    for server in cluster.servers:
+        copy(server.data, cluster.root / "copy")
+        copy(cluster.root / "copy", server.data)
+    cluster.up()
+    cluster.cli("adopt", "--yes").check()
+    cluster.up().check()
 
 
 class BackedUp(ByHand):

@@ -5,9 +5,9 @@ All 4 items that it held were gone, and `status` said Healthy. Without the adopt
 
 **Cause.** An operator's word covered every rollback of the shard until the connector next changed. `adopt` gives that word for all shards.
 
-**Fix.** For a neighbour's evidence, a server honours only a word that was given since it started. Putting files back takes a restart.
+**First fix.** For a neighbour's evidence, a server honours only a word that was given since it started. Putting files back takes a restart.
 If it restarts before the neighbours have agreed, the shard stops again, which loses nothing.
 
-**Not built.** Each part could log which recovery each neighbour has agreed to. That is exact, also for a leader that never restarted, but needs a new stored effect.
+**Second fix.** That missed a third copy whose server never restarted. [Evidence now names its recovery](evidence-names-its-recovery.md).
 
 **Tests.** `AdoptTest.anAdoptionAcceptsNoLaterRollback` and `faults/adopted_shard_hides_later_loss.py`.

@@ -161,6 +161,8 @@ class Link:
             stream.quiet_ticks = 0
             self._drop(stream)
             return
+        if opened and self._current is not None:
+            stream.rerouted = self._current.fallbacks == set(response.opened.fallbacks)
         if stream is not self._current or stream.quiet_ticks >= _SUSPECT_TICKS:
             self._servers.answered(stream.address)
             if opened or stream is self._current:

@@ -132,6 +132,7 @@ class ArchitectureTest {
                         "patienceNanos",
                         "runAside",
                         "suspects",
+                        "recovery",
                         "acceptsRollback",
                         "missesCopyOf",
                         "chunks");

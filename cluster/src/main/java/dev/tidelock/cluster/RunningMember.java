@@ -27,6 +27,7 @@ import dev.tidelock.cluster.shard.Loads;
 import dev.tidelock.cluster.shard.MoveOrders;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.Recoveries;
 import dev.tidelock.cluster.shard.Regrouping;
 import dev.tidelock.cluster.shard.Steward;
 import dev.tidelock.cluster.shard.Tally;
@@ -107,7 +108,17 @@ final class RunningMember implements Member {
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
         Tally tally = new Tally();
-        copies = new Copies(transport, replication, folder, view, calls, leaders, tally, controller, this::isCleared);
+        copies = new Copies(
+                transport,
+                replication,
+                folder,
+                view,
+                calls,
+                leaders,
+                tally,
+                controller,
+                new Recoveries(calls, leaderCalls),
+                this::isCleared);
         pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
@@ -165,7 +176,7 @@ final class RunningMember implements Member {
 
     @Override
     public @Nullable Leadership leadership(int shard) {
-        return copies.host(shard);
+        return copies.openHost(shard);
     }
 
     @Override

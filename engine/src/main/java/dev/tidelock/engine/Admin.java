@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,13 @@ public interface Admin {
 
     /** That shard has lost its part of the connector, whose buffers that lead there take no more items. */
     void noteLost(int shard, String connector);
+
+    /**
+     * Runs {@code passed} once no neighbour knows of a later state than this shard has, and never if one does.
+     *
+     * @param mayAnswer whether a shard that has not answered is still worth waiting for
+     */
+    void checkWithNeighbours(IntPredicate mayAnswer, Runnable passed);
 
     Mover mover();
 

@@ -54,11 +54,16 @@ public interface Host {
         return ChunkIo.NONE;
     }
 
+    /** Names the last time that an operator had this shard go on after a loss. It never falls, and is 0 until the first. */
+    default long recovery() {
+        return 0;
+    }
+
     /**
-     * A neighbour has proved that this shard lost records of the connector. Returns whether an operator has accepted that.
-     * If not, the host stops the shard.
+     * A neighbour has proved that this shard lost records of the connector, which it had saved under that {@link #recovery}.
+     * Returns whether there has been a later one. If not, the host stops the shard.
      */
-    default boolean acceptsRollback(String connector) {
+    default boolean acceptsRollback(String connector, long recovery) {
         return false;
     }
 

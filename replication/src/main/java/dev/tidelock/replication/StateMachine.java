@@ -46,8 +46,13 @@ public interface StateMachine {
     /** This copy leads in the term, and every record of earlier terms has been applied. */
     void becameLeader(long term);
 
-    /** The same, with the time on the loop's clock at which this copy last heard another leader, if it ever has. */
-    default void becameLeader(long term, OptionalLong vacantSinceNanos) {
+    /**
+     * The same, with what came before.
+     *
+     * @param vacantSinceNanos the time on the loop's clock at which this copy last heard another leader, if it ever has
+     * @param afterRestarts whether most copies have restarted since. If their disks were rolled back, no copy can tell.
+     */
+    default void becameLeader(long term, OptionalLong vacantSinceNanos, boolean afterRestarts) {
         becameLeader(term);
     }
 

@@ -32,7 +32,6 @@ public final class CatalogView {
     private final Sightings sightings = new Sightings();
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
-    private volatile long firstVersion;
     private volatile boolean confirmed;
     private volatile boolean everConfirmed;
     // Guarded by this.
@@ -40,7 +39,6 @@ public final class CatalogView {
 
     public CatalogView(Catalog stored) {
         catalog = stored;
-        firstVersion = stored.version();
     }
 
     /** {@link Catalog#EMPTY} until this server has found its cluster. */
@@ -64,11 +62,6 @@ public final class CatalogView {
     /** As {@link #confirmed}, but not taken back by {@link #doubt}. */
     public boolean wasEverConfirmed() {
         return everConfirmed;
-    }
-
-    /** Whether an operator has had the shard go on since this server started. An earlier word may be about an earlier loss. */
-    public boolean sawRecoveryOf(int shard) {
-        return catalog.history().recoveredAt(shard) > firstVersion;
     }
 
     public void confirm() {
@@ -178,9 +171,6 @@ public final class CatalogView {
             if (next.version() == 0) {
                 edition = new Edition(next, Deadline.after(Duration.ZERO));
                 deltas.clear();
-            }
-            if (!known()) {
-                firstVersion = next.version();
             }
             catalog = next;
             woken = changed;

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.Seal;
 import dev.tidelock.replication.storage.WatchedDisk;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,10 +106,26 @@ public final class DataFolder implements AutoCloseable {
             throw new IOException(
                     "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
         }
+        if (isUnsealedCopy(file)) {
+            breakSeal();
+        }
         if (stored.catalog().format() != Catalog.FORMAT) {
             shutOutEarlierReleases(stored.catalog());
         }
         return stored.catalog().inPresentFormat();
+    }
+
+    /** Releases before 0.4.0 wrote no seal. Their folder is a copy if its view is, and no server has run in it since. */
+    private boolean isUnsealedCopy(Path view) throws IOException {
+        if (Seal.exists(disk, directory) || !Seal.wasCopied(disk, view)) {
+            return false;
+        }
+        for (Path group : disk.kind(groups()) == Disk.Kind.DIRECTORY ? disk.list(groups()) : List.<Path>of()) {
+            if (disk.kind(group) == Disk.Kind.DIRECTORY && new CopyFolder(disk, group).hasOwnVote()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Before any copy starts, and writes what they cannot read. A full disk must not keep the server from starting. */

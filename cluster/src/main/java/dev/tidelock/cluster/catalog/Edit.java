@@ -140,6 +140,13 @@ public final class Edit {
         }
     }
 
+    /** See {@link History#resumedAt}. */
+    public void noteResumed(int shard, long recovery) {
+        if (recovery > base.history().resumedAt(shard)) {
+            set(History.RESUMED + shard, Long.toString(recovery));
+        }
+    }
+
     /** See {@link Catalog#whyStopped}. */
     public void stop(String reason) {
         set(History.STOPPED, reason);

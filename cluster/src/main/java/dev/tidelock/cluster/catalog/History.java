@@ -25,6 +25,9 @@ public final class History {
     /** With a shard's id, the setting that names the version at which an operator last had it go on. */
     static final String RECOVERED = "recovered-";
 
+    /** With a shard's id, the setting that names the latest such version which the shard's log is known to have. */
+    static final String RESUMED = "resumed-";
+
     /** The setting that says why the catalog is stopped, or is empty. */
     static final String STOPPED = "stopped";
 
@@ -89,6 +92,11 @@ public final class History {
     /** The version at which an operator last accepted what the shard may have lost, or 0. */
     public long recoveredAt(int shard) {
         return number(RECOVERED + shard);
+    }
+
+    /** The latest {@link #recoveredAt} that the shard is known to have logged, or 0. */
+    public long resumedAt(int shard) {
+        return number(RESUMED + shard);
     }
 
     /** Every id that the cluster has had, oldest first. */

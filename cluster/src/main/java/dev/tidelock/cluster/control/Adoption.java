@@ -90,7 +90,8 @@ public final class Adoption {
             if (!seed.clusterId().isEmpty() && !seed.clusterId().equals(Quarantine.CLUSTER_ID)) {
                 throw refuse(
                         "the seed " + seed.serverId() + " runs on a folder of another history, which may be the later."
-                                + " To give that up, stop it and put back or empty its folder too");
+                                + " To give that up, stop it and put back or empty its folder too."
+                                + " To keep it, start the others with empty folders");
             }
         }
         List<Quarantine.Candidate> present = ofOneCluster(calls.answers(

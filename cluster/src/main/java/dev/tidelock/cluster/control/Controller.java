@@ -26,6 +26,7 @@ import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.LastOrder;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.Recoveries;
 import dev.tidelock.cluster.shard.Regrouping;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.replication.Group;
@@ -182,6 +183,10 @@ public final class Controller implements Copy.CatalogDuty {
                 BALANCE,
                 request -> request.on() == null ? null : Subject.BALANCER,
                 (term, request, _) -> term.balancing().set(request));
+        serve(Recoveries.RESUMED, (term, resumed) -> {
+            term.writer().update(edit -> edit.noteResumed(resumed.shard(), resumed.recovery()));
+            return true;
+        });
         serve(FORCED, (term, force) -> {
             term.writer().update(edit -> {
                 Shard shard = edit.base().shards().get(force.shard());

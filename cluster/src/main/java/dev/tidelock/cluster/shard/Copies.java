@@ -65,6 +65,7 @@ public final class Copies {
             Leaders leaders,
             Tally tally,
             Copy.CatalogDuty duty,
+            Recoveries recoveries,
             IntPredicate cleared) {
         this.self = transport.serverId();
         this.replication = replication;
@@ -83,6 +84,7 @@ public final class Copies {
                 transfers,
                 tally,
                 duty,
+                recoveries,
                 cleared);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
@@ -115,6 +117,12 @@ public final class Copies {
     public @Nullable EngineHost host(int shard) {
         Copy copy = running.get(shard);
         return copy == null ? null : copy.host();
+    }
+
+    /** See {@link Copy#openHost}. */
+    public @Nullable EngineHost openHost(int shard) {
+        Copy copy = running.get(shard);
+        return copy == null ? null : copy.openHost();
     }
 
     EngineHost requireHost(int shard) {
@@ -184,7 +192,7 @@ public final class Copies {
         Copy copy = get(report.shard());
         if (report.stop() != null && report.stop() != CopyReport.Stop.UNCLEARED) {
             notices.send(catalog, report.shard(), LossNotices.WHOLE_SHARD);
-        } else if (copy != null && report.leading() && report.waitingFor() != null) {
+        } else if (copy != null && copy.host() != null && report.waitingFor() != null) {
             copy.lost(catalog).forEach(connector -> notices.send(catalog, report.shard(), connector));
         }
     }

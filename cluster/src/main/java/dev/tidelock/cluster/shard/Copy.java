@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
@@ -18,15 +19,16 @@ import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.StateMachine;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -44,6 +46,12 @@ public final class Copy implements LocalCopy {
     private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
     private static final Pattern GROUP_ID = Pattern.compile("shard-(0|[1-9][0-9]{0,8})");
 
+    /** How long a server that has just been dialled may take to count as within reach. */
+    private static final Duration DIAL_PATIENCE = Duration.ofSeconds(2);
+
+    /** How long a neighbour that is within reach may take to elect a leader and answer. */
+    private static final Duration NEIGHBOUR_PATIENCE = Duration.ofSeconds(10);
+
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
         Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
@@ -60,6 +68,7 @@ public final class Copy implements LocalCopy {
             ChunkTransfers transfers,
             Tally tally,
             CatalogDuty duty,
+            Recoveries recoveries,
             IntPredicate cleared) {}
 
     private final int shard;
@@ -75,6 +84,10 @@ public final class Copy implements LocalCopy {
     private volatile boolean leading;
     private volatile boolean broken;
     private volatile long headBytes;
+
+    /** The latest term in which this copy has let clients in. */
+    private volatile long openTerm;
+
     private final EngineTerms terms = new EngineTerms();
 
     /** Evidence that the shard has lost records, and the version of the view when it was seen. */
@@ -151,6 +164,12 @@ public final class Copy implements LocalCopy {
     public @Nullable EngineHost host() {
         EngineHost current = host;
         return current == null || current.ended() ? null : current;
+    }
+
+    /** As {@link #host}, once clients may use it. */
+    public @Nullable EngineHost openHost() {
+        EngineHost current = host();
+        return current != null && current.term() == openTerm ? current : null;
     }
 
     @Override
@@ -238,16 +257,26 @@ public final class Copy implements LocalCopy {
      * @param why what shows that the shard has lost records, in words that follow "since"
      */
     private void stop(String why, Catalog catalog) {
-        if (whyStopped() == null) {
+        if (rollbackSeen() == null) {
             LOG.error("Stopping shard {}, since {}", shard, why);
             rollback = new Rollback(why, catalog.version());
         }
     }
 
     private @Nullable String whyStopped() {
-        if (machine instanceof CatalogMachine log) {
-            return log.catalog().whyStopped();
-        }
+        Catalog catalog = context.view().get();
+        return machine instanceof ShardMachine data
+                ? whyStopped(data.holdings(), catalog)
+                : ((CatalogMachine) machine).catalog().whyStopped();
+    }
+
+    private @Nullable String whyStopped(ShardMachine.Holdings holdings, Catalog catalog) {
+        return Recoveries.stoppedFor(shard, holdings, catalog)
+                .map(Losses::knownToNeighbour)
+                .orElse(rollbackSeen());
+    }
+
+    private @Nullable String rollbackSeen() {
         Rollback seen = rollback;
         if (seen == null) {
             return null;
@@ -304,7 +333,8 @@ public final class Copy implements LocalCopy {
         GroupStatus status = group().status();
         boolean elected = status.role() == GroupStatus.Role.LEADER;
         String stopped = elected ? whyStopped() : null;
-        boolean serving = leading && !broken && elected && stopped == null;
+        boolean checking = host() != null && openHost() == null;
+        boolean serving = leading && !broken && elected && stopped == null && !checking;
         // The view is read first, so that the shard has all that the view says of it.
         Catalog catalog = context.view().get();
         String waitingFor = serving && machine instanceof ShardMachine data
@@ -320,6 +350,8 @@ public final class Copy implements LocalCopy {
         } else if (elected && shard != Shard.CATALOG && !context.cleared().test(shard)) {
             stop = CopyReport.Stop.UNCLEARED;
             waitingFor = "most of the catalog's servers to confirm its parts, since all its copies have restarted";
+        } else if (checking) {
+            waitingFor = "its neighbours to confirm its state, since most of its copies have restarted";
         }
         EngineHost current = host();
         if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
@@ -392,13 +424,21 @@ public final class Copy implements LocalCopy {
         /** It leads, but does not serve yet. */
         private volatile @Nullable EngineHost waiting;
 
+        private final AtomicLong recovery = new AtomicLong();
+        private boolean afterRestarts;
+
         @Override
         public synchronized void began(
-                long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
+                long term,
+                boolean afterRestarts,
+                Engine engine,
+                Map<String, Long> fences,
+                Function<Turn, byte[]> records) {
             limit(engine, heapShare());
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
+            this.afterRestarts = afterRestarts;
             waiting = next;
             reviewService();
         }
@@ -414,17 +454,20 @@ public final class Copy implements LocalCopy {
             if (!leader.equals(latest())) {
                 return;
             }
-            if (whyStopped() != null) {
+            recovery.accumulateAndGet(Recoveries.latest(shard, holdings, catalog), Math::max);
+            if (whyStopped(holdings, catalog) != null) {
                 if (leader.equals(host)) {
                     // A new engine needs a new term, whose leader then waits.
                     broke(leader);
                     leader.end();
                 }
-            } else if (missed(holdings, catalog).isPresent()) {
+            } else if (Losses.knownToCatalog(shard, holdings, catalog).isPresent()) {
                 stopIfStillMissed(leader, catalog);
             } else {
                 Strays.review(leader, holdings, catalog);
+                context.recoveries().record(leader, holdings, catalog);
                 if (leader.equals(waiting)) {
+                    open(leader);
                     host = leader;
                     waiting = null;
                     elected(leader.term());
@@ -434,22 +477,40 @@ public final class Copy implements LocalCopy {
             }
         }
 
+        /** Copies that have restarted may have been rolled back, so the neighbours within reach are heard before any client. */
+        private void open(EngineHost leader) {
+            openTerm = afterRestarts ? 0 : leader.term();
+            if (afterRestarts) {
+                Deadline dialled = Deadline.after(DIAL_PATIENCE);
+                Deadline last = Deadline.after(NEIGHBOUR_PATIENCE);
+                IntPredicate mayAnswer = neighbour -> !dialled.passed() || (!last.passed() && reachesMostOf(neighbour));
+                leader.submit(0, engine -> engine.admin().checkWithNeighbours(mayAnswer, () -> passed(leader)));
+            }
+        }
+
+        private synchronized void passed(EngineHost leader) {
+            if (leader.equals(host)) {
+                openTerm = leader.term();
+                // It wakes the clients that wait for a leader.
+                context.leaders().elected(shard, leader.term());
+            }
+        }
+
+        private boolean reachesMostOf(int neighbour) {
+            List<String> copies = context.view().get().copies(neighbour);
+            return 2 * copies.stream().filter(context.frames()::isOutOfReach).count() < copies.size();
+        }
+
         /** A deposed leader lacks its successor's orders too. Only one that commits after it has read the view is sure. */
         private void stopIfStillMissed(EngineHost leader, Catalog catalog) {
             var _ = group.thenAccept(started -> started.append(leader.term(), new byte[0], committed -> {
                 if (committed && machine instanceof ShardMachine data) {
                     Catalog now = context.view().get();
-                    missed(data.holdings(), catalog)
-                            .filter(name -> !Losses.isAccepted(shard, name, now))
-                            .ifPresent(name -> stop("the catalog knows of a later state of " + name, now));
+                    if (now.history().recoveredAt(shard) <= catalog.history().recoveredAt(shard)) {
+                        Losses.knownToCatalog(shard, data.holdings(), catalog).ifPresent(why -> stop(why, now));
+                    }
                 }
             }));
-        }
-
-        private Optional<String> missed(ShardMachine.Holdings holdings, Catalog catalog) {
-            return Losses.rolledBack(shard, holdings, catalog)
-                    .filter(connector -> !Losses.isAccepted(shard, connector, catalog))
-                    .findFirst();
         }
 
         @Override
@@ -491,12 +552,18 @@ public final class Copy implements LocalCopy {
         }
 
         @Override
-        public boolean acceptsRollback(String connector) {
+        public long recovery() {
+            return recovery.get();
+        }
+
+        @Override
+        public boolean acceptsRollback(EngineHost leader, String connector, long lostUnder) {
             Catalog catalog = context.view().get();
-            if (Losses.isAccepted(shard, connector, catalog) && context.view().sawRecoveryOf(shard)) {
+            if (recovery.accumulateAndGet(catalog.history().recoveredAt(shard), Math::max) > lostUnder) {
                 return true;
             }
-            stop("a neighbouring shard knows of a later state of " + connector, catalog);
+            Recoveries.logStop(leader, connector, lostUnder);
+            stop(Losses.knownToNeighbour(connector), catalog);
             context.loop().execute(Copy.this::reviewService);
             return false;
         }

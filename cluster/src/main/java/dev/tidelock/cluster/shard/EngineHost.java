@@ -42,8 +42,13 @@ public final class EngineHost implements Leadership {
         /** See {@link Host#suspects}. */
         boolean suspects(int shard);
 
+        /** See {@link Host#recovery}. */
+        default long recovery() {
+            return 0;
+        }
+
         /** See {@link Host#acceptsRollback}. */
-        default boolean acceptsRollback(String connector) {
+        default boolean acceptsRollback(EngineHost host, String connector, long recovery) {
             return false;
         }
 
@@ -198,6 +203,11 @@ public final class EngineHost implements Leadership {
         var _ = answer.whenComplete((_, _) -> withdraw.run());
         submit(0, asked -> task.accept(asked, answer));
         return answer;
+    }
+
+    /** Says whether the orders that earlier tasks {@linkplain #admits admitted} have committed. */
+    CompletableFuture<Boolean> commit() {
+        return ask((_, answer) -> surroundings.group().append(term, new byte[0], answer::complete));
     }
 
     /**
@@ -367,8 +377,13 @@ public final class EngineHost implements Leadership {
         }
 
         @Override
-        public boolean acceptsRollback(String connector) {
-            return surroundings.acceptsRollback(connector);
+        public long recovery() {
+            return surroundings.recovery();
+        }
+
+        @Override
+        public boolean acceptsRollback(String connector, long recovery) {
+            return surroundings.acceptsRollback(EngineHost.this, connector, recovery);
         }
 
         @Override

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.engine.StoredPart;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -46,8 +47,21 @@ final class Losses {
         };
     }
 
+    /** What the catalog knows of a loss that no operator has accepted, in words that follow "since". */
+    static Optional<String> knownToCatalog(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+        return rolledBack(shard, holdings, catalog)
+                .filter(connector -> !isAccepted(shard, connector, catalog))
+                .findFirst()
+                .or(() -> Optional.of("it").filter(_ -> Recoveries.isLost(shard, holdings, catalog)))
+                .map(name -> "the catalog knows of a later state of " + name);
+    }
+
+    static String knownToNeighbour(String connector) {
+        return "a neighbouring shard knows of a later state of " + connector;
+    }
+
     /** The connectors about which the shard has missed an order that the catalog has seen it obey. */
-    static Stream<String> rolledBack(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+    private static Stream<String> rolledBack(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
         return Stream.concat(
                 // A part that was lost at a recovery stays so through later orders, which the shard has not missed.
                 lost(shard, holdings, catalog).stream()
@@ -68,7 +82,7 @@ final class Losses {
     }
 
     /** Whether an operator has had the shard go on since the connector last changed. */
-    static boolean isAccepted(int shard, String connector, Catalog catalog) {
+    private static boolean isAccepted(int shard, String connector, Catalog catalog) {
         return catalog.history().recoveredAt(shard)
                 >= Math.max(1, catalog.deployments().stamp(connector));
     }

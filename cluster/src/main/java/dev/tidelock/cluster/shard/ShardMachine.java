@@ -51,7 +51,12 @@ final class ShardMachine implements StateMachine {
     /** Hears of this copy's terms as leader, on the apply thread. */
     interface Leading {
         /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
-        void began(long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
+        void began(
+                long term,
+                boolean afterRestarts,
+                Engine engine,
+                Map<String, Long> fences,
+                Function<Turn, byte[]> records);
 
         void ended();
 
@@ -268,11 +273,11 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public void becameLeader(long term) {
-        becameLeader(term, OptionalLong.empty());
+        becameLeader(term, OptionalLong.empty(), false);
     }
 
     @Override
-    public synchronized void becameLeader(long term, OptionalLong vacantSinceNanos) {
+    public synchronized void becameLeader(long term, OptionalLong vacantSinceNanos, boolean afterRestarts) {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
@@ -280,7 +285,7 @@ final class ShardMachine implements StateMachine {
         quarters = new HeapQuarters();
         Engine engine = current().lead(term, EngineHost.nowNanos(), quarters);
         vacantSinceNanos.ifPresent(engine::noteVacancy);
-        leading.began(term, engine, fences, turn -> {
+        leading.began(term, afterRestarts, engine, fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());

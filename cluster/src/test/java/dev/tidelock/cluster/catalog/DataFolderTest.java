@@ -8,11 +8,33 @@ import dev.tidelock.cluster.rpc.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUnsealedCopyCountsAsOneUnlessAServerHasRunInIt(boolean hasRun, @TempDir Path directory) throws IOException {
+        try (var folder = new DataFolder(directory, "s0")) {
+            folder.save(Catalogs.crowd(3));
+            Path vote =
+                    Files.createDirectories(folder.groups().resolve("shard-1")).resolve("vote");
+            Files.writeString(vote, "vote");
+            Files.setLastModifiedTime(directory.resolve("catalog.json.gz"), FileTime.fromMillis(1000));
+            if (!hasRun) {
+                Files.setLastModifiedTime(vote, FileTime.fromMillis(1000));
+            }
+
+            folder.save(folder.load());
+
+            assertThat(folder.isCopy()).isEqualTo(!hasRun);
+        }
+    }
+
     @Test
     void anEarlierReleasesFolderOpensAndThenHasAFormatThatItRefuses(@TempDir Path directory) throws IOException {
         Catalog now = Catalogs.crowd(3);

@@ -208,7 +208,12 @@ class ShardMachineTest {
         }
 
         @Override
-        public void began(long term, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
+        public void began(
+                long term,
+                boolean afterRestarts,
+                Engine engine,
+                Map<String, Long> fences,
+                Function<Turn, byte[]> records) {
             this.engine = engine;
             this.records = records;
         }

@@ -21,6 +21,9 @@ abstract sealed class BufferHalf {
     final Context context;
     final Chore report;
 
+    /** Whether the other half has said in this term how far it is. */
+    boolean compared;
+
     private BufferHalf(BufferEnd end, int peer) {
         this.end = end;
         this.peer = peer;
@@ -47,6 +50,16 @@ abstract sealed class BufferHalf {
 
     void changed() {
         report.schedule();
+    }
+
+    long peerRecovery() {
+        return end.region.part.store.peerRecovery(end.store.index());
+    }
+
+    void notePeerRecovery(long recovery) {
+        if (recovery > peerRecovery()) {
+            end.region.part.write(new Effect.PeerRecovery(end.store.index(), recovery));
+        }
     }
 
     void send(Messages.Message.Builder message) {
@@ -96,7 +109,8 @@ abstract sealed class BufferHalf {
         void greet() {
             heard = false;
             addToWindow(-bytesInWindow);
-            send(Messages.Message.newBuilder().setItems(items(end.store.items().start())));
+            send(Messages.Message.newBuilder()
+                    .setItems(items(end.store.items().start()).setYourRecovery(peerRecovery())));
         }
 
         @Override
@@ -155,11 +169,12 @@ abstract sealed class BufferHalf {
             long received = Math.max(end.store.items().start(), Math.min(claimed, mostSent));
             outOfStep = (claimed > received && !mayRenumber) || (claimed < received && !credit.getRewinds());
             mayRenumber = false;
+            compared = true;
             if (outOfStep) {
                 // One of the two leaders is deposed and has yet to hear of it, or its shard has lost what it had saved.
                 var _ = cancelCredit();
                 if (claimed > received) {
-                    end.region.part.revisions.noteRollback(allowRenumbering);
+                    end.region.part.revisions.noteRollback(credit.getYourRecovery(), allowRenumbering);
                 }
                 return;
             }
@@ -168,6 +183,7 @@ abstract sealed class BufferHalf {
             unsentFrom = Effect.Credit.UNMARKED;
             trustsCredit = true;
             save(limit, offset);
+            notePeerRecovery(credit.getOwnRecovery());
             if (offset != before.offset() || before.unsentFrom() != Effect.Credit.UNMARKED) {
                 numberingRecord = context.openRecord();
                 changed();
@@ -219,7 +235,7 @@ abstract sealed class BufferHalf {
             while (sent < stop
                     && Windows.admits(sent - items.start(), items.at(sent), BYTES_IN_FLIGHT)
                     && window.hasRoomFor(sendWithRoom)) {
-                Messages.Items.Builder message = items(sent);
+                Messages.Items.Builder message = items(sent).setOwnRecovery(context.host.recovery());
                 long bytes = 0;
                 for (; sent < stop && bytes < MESSAGE_BYTES; sent++) {
                     message.addItems(Wire.item(items.at(sent)));
@@ -265,7 +281,9 @@ abstract sealed class BufferHalf {
                     .setReceived(end.store.items().end())
                     .setLimit(end.placesLimit())
                     .setPaused(end.refusesCrossing())
-                    .setRewinds(rewinds);
+                    .setRewinds(rewinds)
+                    .setOwnRecovery(context.host.recovery())
+                    .setYourRecovery(peerRecovery());
             rewinds = false;
             if (credit.getPaused() && end.storageLimit() != null && end.region.part.isAlive()) {
                 // The end may stay over its limit when the pause is over, and so hear of no change.
@@ -280,8 +298,10 @@ abstract sealed class BufferHalf {
             long index = message.getFirst();
             if (message.getItemsCount() == 0
                     && index > Math.max(0, end.store.items().end())) {
-                end.region.part.revisions.noteRollback(rewind);
+                end.region.part.revisions.noteRollback(message.getYourRecovery(), rewind);
             }
+            compared = true;
+            notePeerRecovery(message.getOwnRecovery());
             for (Messages.Item item : message.getItemsList()) {
                 if (index++ == end.store.items().end()) {
                     end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));

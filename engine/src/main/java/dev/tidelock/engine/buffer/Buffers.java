@@ -78,6 +78,11 @@ public final class Buffers {
         ((BufferHalf.Writing) half(credit.getBuffer())).receive(credit);
     }
 
+    /** Whether each half whose other half is at that neighbour has heard from it in this term. */
+    public boolean haveHeard(int neighbour) {
+        return halves.values().stream().allMatch(half -> half.peer != neighbour || half.compared);
+    }
+
     /** See {@link BufferHalf#isOutOfStep}. */
     public boolean areOutOfStep() {
         return halves.values().stream().anyMatch(BufferHalf::isOutOfStep);

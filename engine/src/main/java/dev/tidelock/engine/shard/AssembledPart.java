@@ -24,11 +24,13 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class AssembledPart {
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
     private final Buffers buffers;
+    private final Set<Integer> gone = new HashSet<>(0);
 
     AssembledPart(LivePart live, Quarters quarters) {
         this.live = live;
@@ -163,8 +166,24 @@ final class AssembledPart {
         live.revisions.greet(neighbour);
     }
 
-    void cancelCredit(int shard) {
-        live.whereabouts.neighboursAt(shard).forEach(buffers::cancelCredit);
+    /** That shard has stopped, or lacks its part of the connector. */
+    void noteGone(int shard) {
+        for (int neighbour : live.whereabouts.neighboursAt(shard)) {
+            buffers.cancelCredit(neighbour);
+            gone.add(neighbour);
+        }
+    }
+
+    /** Whether a neighbour has shown that this part was rolled back, or may be about to. */
+    boolean isInDoubt(IntPredicate mayAnswer) {
+        return live.revisions.hasEvidence()
+                || (live.isRunning()
+                        && !asleep
+                        && live.whereabouts.neighbours().stream()
+                                .filter(neighbour ->
+                                        !live.revisions.agreesWith(neighbour) || !buffers.haveHeard(neighbour))
+                                .anyMatch(neighbour -> !gone.contains(neighbour)
+                                        && mayAnswer.test(live.whereabouts.shardOf(neighbour))));
     }
 
     void lose(int neighbour) {

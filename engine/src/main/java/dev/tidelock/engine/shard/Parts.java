@@ -53,6 +53,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,8 @@ import org.jspecify.annotations.Nullable;
 final class Parts implements Admin, Links.Listener, Moves.Residents {
     /** Up to this much, a stopped part's outcomes are cheaper to keep alone than with the part. */
     private static final long LIGHT_BYTES = 256 << 10;
+
+    private static final long CHECK_EVERY_NANOS = 10_000_000;
 
     final Context context;
     private final Budget budget;
@@ -146,7 +149,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void noteStopped(int shard) {
         if (!context.links.isUp(shard)) {
-            alive().forEach(part -> part.cancelCredit(shard));
+            alive().forEach(part -> part.noteGone(shard));
         }
     }
 
@@ -154,7 +157,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void noteLost(int shard, String connector) {
         byConnector.getOrDefault(connector, List.of()).stream()
                 .filter(part -> part.live.isAlive())
-                .forEach(part -> part.cancelCredit(shard));
+                .forEach(part -> part.noteGone(shard));
+    }
+
+    @Override
+    public void checkWithNeighbours(IntPredicate mayAnswer, Runnable passed) {
+        if (alive().stream().anyMatch(part -> part.isInDoubt(mayAnswer))) {
+            context.timers.after(CHECK_EVERY_NANOS, () -> checkWithNeighbours(mayAnswer, passed));
+        } else {
+            passed.run();
+        }
     }
 
     @Override

@@ -186,8 +186,15 @@ public sealed interface Effect {
         public static final long UNMARKED = -1;
     }
 
-    /** This part, or the neighbour of that name, has reached this {@linkplain dev.tidelock.engine.part.Revisions revision}. */
-    record Revision(int origin, long number) implements Effect {}
+    /**
+     * The {@linkplain dev.tidelock.engine.part.Revisions revisions} that this part and a neighbour have reached with each other.
+     *
+     * @param theirRecovery the neighbour's {@linkplain dev.tidelock.engine.Host#recovery recovery} when it told its revision
+     */
+    record Revision(int neighbour, long own, long theirs, long theirRecovery) implements Effect {}
+
+    /** The {@linkplain dev.tidelock.engine.Host#recovery recovery} under which a split buffer's other half last spoke of its items. */
+    record PeerRecovery(int end, long recovery) implements Effect {}
 
     /**
      * A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. It is written

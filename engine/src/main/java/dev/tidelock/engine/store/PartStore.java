@@ -34,7 +34,8 @@ public final class PartStore {
     private final Map<Integer, Effect.Pledge> pledges = new LinkedHashMap<>();
     private final Map<Coordinator, RoundId> marks = new LinkedHashMap<>();
     private final Map<Integer, Effect.Locate> locations = new LinkedHashMap<>(0);
-    private final Map<Integer, Long> revisions = new TreeMap<>();
+    private final Map<Integer, Effect.Revision> revisions = new TreeMap<>();
+    private final Map<Integer, Long> peerRecoveries = new TreeMap<>();
     private final List<Effect.Orphan> orphans = new ArrayList<>();
     private final Sharing ofItems = new Sharing();
     private final Sharing ofOutcomes = new Sharing();
@@ -106,9 +107,13 @@ public final class PartStore {
         return location(part().shard());
     }
 
-    /** Of this part or a neighbour, by its name. */
-    public long revision(int origin) {
-        return revisions.getOrDefault(origin, 0L);
+    public Effect.Revision revision(int neighbour) {
+        return revisions.getOrDefault(neighbour, new Effect.Revision(neighbour, 0, 0, 0));
+    }
+
+    /** See {@link Effect.PeerRecovery}. */
+    public long peerRecovery(int end) {
+        return peerRecoveries.getOrDefault(end, 0L);
     }
 
     /** Buffers, ports and cells count towards different pools, so a value is shared only among ends of one of these. */
@@ -206,7 +211,8 @@ public final class PartStore {
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
-            case Effect.Revision revision -> revisions.put(revision.origin(), revision.number());
+            case Effect.Revision revision -> revisions.put(revision.neighbour(), revision);
+            case Effect.PeerRecovery peer -> peerRecoveries.put(peer.end(), peer.recovery());
             case Effect.Prepare prepare -> {
                 if (prepared.put(prepare.round(), prepare) == null) {
                     marks.put(Coordinator.of(prepare.round()), prepare.round());
@@ -272,7 +278,8 @@ public final class PartStore {
         if (timeNanos != 0) {
             out.accept(new Effect.Time(timeNanos));
         }
-        revisions.forEach((origin, number) -> out.accept(new Effect.Revision(origin, number)));
+        peerRecoveries.forEach((end, recovery) -> out.accept(new Effect.PeerRecovery(end, recovery)));
+        revisions.values().forEach(out);
         orphans.forEach(out);
         prepared().forEach(out);
         marks.values().forEach(round -> out.accept(new Effect.Mark(round)));

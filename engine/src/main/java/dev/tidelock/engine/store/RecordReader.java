@@ -103,7 +103,8 @@ public final class RecordReader {
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
-            case Format.REVISION -> new Effect.Revision(small(), number());
+            case Format.REVISION -> new Effect.Revision(small(), number(), number(), number());
+            case Format.PEER_RECOVERY -> new Effect.PeerRecovery(end(), number());
             case Format.PREPARE -> new Effect.Prepare(round(), route(), list(this::held));
             case Format.RESOLVE -> new Effect.Resolve(round(), small());
             case Format.COMMIT -> new Effect.Commit(round(), small(), list(this::route));

@@ -129,7 +129,14 @@ public final class RecordWriter {
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
             case Effect.Credit credit ->
                 numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
-            case Effect.Revision revision -> numbers(Format.REVISION, revision.origin(), revision.number());
+            case Effect.Revision revision ->
+                numbers(
+                        Format.REVISION,
+                        revision.neighbour(),
+                        revision.own(),
+                        revision.theirs(),
+                        revision.theirRecovery());
+            case Effect.PeerRecovery peer -> numbers(Format.PEER_RECOVERY, peer.end(), peer.recovery());
             case Effect.Prepare prepare -> prepare(prepare);
             case Effect.Resolve resolve -> {
                 round(Format.RESOLVE, resolve.round());

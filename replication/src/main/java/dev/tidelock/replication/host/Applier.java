@@ -168,10 +168,11 @@ final class Applier {
     private void beginTerm(long term) {
         servingTerm = term;
         OptionalLong vacantSinceNanos = run.raft.leaderHeardNanos();
+        boolean afterRestarts = run.raft.takeRestarts();
         run.onMachineStrand(() -> {
             long beganNanos = run.nowNanos();
             machineLeads = true;
-            machine.becameLeader(term, vacantSinceNanos);
+            machine.becameLeader(term, vacantSinceNanos, afterRestarts);
             long tookMillis = TimeUnit.NANOSECONDS.toMillis(run.nowNanos() - beganNanos);
             LOG.info("Leading {} in term {}, after {} ms to take over", run.setting.groupId, term, tookMillis);
         });

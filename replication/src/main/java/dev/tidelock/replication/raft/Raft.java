@@ -16,8 +16,10 @@ import dev.tidelock.replication.raft.Message.Resign;
 import dev.tidelock.replication.raft.Message.Saved;
 import dev.tidelock.replication.raft.Message.VoteRequest;
 import dev.tidelock.replication.storage.Entry;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,10 @@ public final class Raft {
     final Pairing pairing;
     final Election election;
     private final Custody custody;
+
+    /** The copies, this one included, that have started since this one last knew the group to work. */
+    private final Set<String> restarted = new HashSet<>();
+
     private long term;
     private String votedFor;
     private boolean incomplete;
@@ -89,6 +95,7 @@ public final class Raft {
         votedFor = term == stored.term ? stored.votedFor : "";
         incomplete = stored.incomplete;
         putBack = stored.putBack;
+        restarted.add(self);
     }
 
     public long term() {
@@ -103,6 +110,13 @@ public final class Raft {
     /** When another copy was last heard to lead. */
     public OptionalLong leaderHeardNanos() {
         return hasFollowed ? OptionalLong.of(leaderHeardNanos) : OptionalLong.empty();
+    }
+
+    /** For the start of a term as leader: whether most copies have restarted since the last, and so may have lost records together. */
+    public boolean takeRestarts() {
+        boolean most = log.members().isQuorum(restarted::contains);
+        restarted.clear();
+        return most;
     }
 
     public @Nullable Leader leading() {
@@ -265,6 +279,8 @@ public final class Raft {
         }
         if (message instanceof InTerm) {
             pairing.heardInTerm(from);
+        } else if (message instanceof Question) {
+            restarted.add(from);
         }
         switch (message) {
             case Message.Vouch vouch -> gate.hear(from, vouch);
@@ -411,6 +427,7 @@ public final class Raft {
         if (resignedTerm < term) {
             leaderHeardNanos = host.nowNanos();
             hasFollowed = true;
+            restarted.clear();
             if (leader == null) {
                 leader = server;
                 election.settle();

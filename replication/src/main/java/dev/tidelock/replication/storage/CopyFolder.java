@@ -51,7 +51,7 @@ public record CopyFolder(Disk disk, Path directory) {
     /** Seals a folder that has no seal yet, and says whether its seal is broken. Call it before the vote is opened. */
     boolean checkSeal() throws IOException {
         if (!Seal.exists(disk, directory)) {
-            if (isUnsealedCopy()) {
+            if (hasVote() && !hasOwnVote()) {
                 Seal.invalidate(disk, directory);
             } else {
                 Seal.write(disk, directory);
@@ -60,13 +60,13 @@ public record CopyFolder(Disk disk, Path directory) {
         return Seal.isBroken(disk, directory);
     }
 
-    /** Releases before 0.4.0 wrote no seal. Backup tools give a file the time of its content, which is before they made it. */
-    private boolean isUnsealedCopy() throws IOException {
-        if (disk.kind(vote()) != Disk.Kind.FILE) {
-            return false;
-        }
-        Disk.Times times = disk.times(vote());
-        return times.bornMicros() > times.modifiedMicros();
+    /** Whether a server has voted in this very folder, and not only in one that it is a copy of. */
+    public boolean hasOwnVote() throws IOException {
+        return hasVote() && !Seal.wasCopied(disk, vote());
+    }
+
+    private boolean hasVote() throws IOException {
+        return disk.kind(vote()) == Disk.Kind.FILE;
     }
 
     private boolean hasData() throws IOException {

@@ -33,7 +33,13 @@ public final class Seal {
         }
     }
 
-    static boolean exists(Disk disk, Path directory) throws IOException {
+    /** For files of releases that wrote no seal. Backup tools give a file the time of its content, which is before they made it. */
+    public static boolean wasCopied(Disk disk, Path file) throws IOException {
+        Disk.Times times = disk.times(file);
+        return times.bornMicros() > times.modifiedMicros();
+    }
+
+    public static boolean exists(Disk disk, Path directory) throws IOException {
         return !seals(disk, directory).isEmpty();
     }
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /** An engine's host. Its processor's clock moves when it is read, and it suspects a shard whose frames have stopped. */
 final class Machine implements Host {
@@ -20,10 +19,11 @@ final class Machine implements Host {
     private long processorNanos;
 
     /** No fault of the simulator's rolls a shard back. A test that does plays the operator. */
-    Predicate<String> operator = connector -> {
+    Consumer<String> onStop = connector -> {
         throw new AssertionError("a neighbour takes an intact part of " + connector + " for one that was put back");
     };
 
+    long recovery;
     ChunkIo chunks = ChunkIo.NONE;
 
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
@@ -38,8 +38,16 @@ final class Machine implements Host {
     }
 
     @Override
-    public boolean acceptsRollback(String connector) {
-        return operator.test(connector);
+    public long recovery() {
+        return recovery;
+    }
+
+    @Override
+    public boolean acceptsRollback(String connector, long lostUnder) {
+        if (lostUnder >= recovery) {
+            onStop.accept(connector);
+        }
+        return lostUnder < recovery;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The writing half of a split buffer gets a new leader while the reading half is away, or a shard is put back. */
@@ -100,6 +101,43 @@ class SplitBufferTest {
         assertThat(next.called).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"sync, 0", "sync, 1", "fifo<4>, 0", "fifo<4>, 1"})
+    void aRecoveryCoversTheRollbackBeforeItAndNoLaterOne(String channel, int shard) throws IOException {
+        var split = new Lockstep("(in, out) { " + channel + "(in, out) }", "in=0 out=1");
+        var backup = split.snapshot(shard);
+        for (int rollback = 1; rollback <= 2; rollback++) {
+            split.open("in", "writer" + rollback).put(Service.item(rollback));
+            split.open("out", "reader" + rollback).take();
+            split.run(500);
+            split.restore(shard, backup);
+            var operator = new Operator(split, shard, 1);
+            split.run(500);
+
+            assertThat(operator.called).isEqualTo(rollback == 2);
+        }
+    }
+
+    @Test
+    void aPartThatRunsOnAloneDoesNotCountPastWhatItsNeighbourKnows() throws IOException {
+        put("writer", 1, 4);
+        cluster.run(1500);
+        var backup = cluster.snapshot(1);
+        cluster.open("out", "first").take();
+        cluster.run(1500);
+        cluster.host(0).paused = true;
+        cluster.restore(1, backup);
+        cluster.open("out", "second").take();
+        cluster.run(1500);
+        cluster.restart(1);
+        var operator = new Operator(cluster, 1);
+
+        cluster.host(0).paused = false;
+        cluster.run(1500);
+
+        assertThat(operator.called).isTrue();
+    }
+
     @Test
     void itAcknowledgesNoPutOnceItHasHeardThatTheReadingHalfIsLost() throws IOException {
         put("before", 1, 1);
@@ -140,19 +178,22 @@ class SplitBufferTest {
     /** Hears from one leader that its shard must stop. */
     private static final class Operator {
         private final Lockstep cluster;
+        private final Machine machine;
         private boolean called;
-        private boolean accepts;
 
         Operator(Lockstep cluster, int shard) {
+            this(cluster, shard, 0);
+        }
+
+        Operator(Lockstep cluster, int shard, long recovery) {
             this.cluster = cluster;
-            cluster.host(shard).machine.operator = _ -> {
-                called = true;
-                return accepts;
-            };
+            machine = cluster.host(shard).machine;
+            machine.recovery = recovery;
+            machine.onStop = _ -> called = true;
         }
 
         void accept() {
-            accepts = true;
+            machine.recovery++;
             cluster.run(1500);
         }
     }
