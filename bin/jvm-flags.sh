@@ -22,6 +22,8 @@ choose_flags() {
       throughput_flags "$TIDELOCK_SERVERS_PER_MACHINE" 50
       ;;
     bench | verify) throughput_flags 1 40 ;;
+    # Only optimised code uses the processor's instructions for SHA-256 and base64.
+    backup | restore) flags=(-XX:+UseSerialGC) ;;
     # The proxy keeps its data outside the heap, so a small young generation makes each pause very short.
     proxy) flags=(-XX:+UseSerialGC -Xmx256m -Xmn16m -XX:MaxDirectMemorySize=8g) ;;
     # The demo's servers end before optimised code could repay the cores that compiling it takes.

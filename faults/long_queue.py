@@ -75,6 +75,10 @@ class LongQueue:
             self.taken += 1
         return reader.wait() == 0 and self.taken == end
 
+    def follow(self, cluster: Cluster) -> None:
+        """It has been restored into that cluster."""
+        self._cluster = cluster
+
     def figure(self) -> str:
         return f"{self.taken} of {self.put} items came in order"
 

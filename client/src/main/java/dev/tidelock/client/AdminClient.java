@@ -15,8 +15,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -46,8 +48,26 @@ public final class AdminClient {
 
     private final Servers servers;
 
+    /** The connections whose last call ended well. Null if each call dials afresh. */
+    private final @Nullable Queue<Dialled> idle;
+
     AdminClient(Servers servers) {
+        this(servers, null);
+    }
+
+    private AdminClient(Servers servers, @Nullable Queue<Dialled> idle) {
         this.servers = servers;
+        this.idle = idle;
+    }
+
+    /**
+     * A client for many calls in a row, which keeps its connections until the {@link Tidelock} is closed. It takes some seconds
+     * longer to pass over a server that has fallen silent between two calls.
+     */
+    public AdminClient keepingConnections() {
+        Queue<Dialled> kept = new ConcurrentLinkedQueue<>();
+        servers.onClose(() -> kept.forEach(server -> server.channel().shutdownNow()));
+        return new AdminClient(servers, kept);
     }
 
     /** Waits for as long as a live server works on the call. A change applies to its subject as it is during this call. */
@@ -103,13 +123,18 @@ public final class AdminClient {
         int attempts = 0;
         try {
             while (true) {
-                Dialled server = dial(addresses, deadlineNanos);
+                Dialled kept = idle == null ? null : idle.poll();
+                Dialled server = kept == null ? dial(addresses, deadlineNanos) : kept;
                 var trailers = new Metadata();
-                Status status;
+                Status status = Status.CANCELLED;
                 try {
                     status = exchange(server, method, request, wantsMore, trailers);
                 } finally {
-                    server.channel().shutdownNow();
+                    if (idle != null && status.isOk() && method.getType().serverSendsOneMessage()) {
+                        idle.add(server);
+                    } else {
+                        server.channel().shutdownNow();
+                    }
                 }
                 if (status.isOk()) {
                     return null;

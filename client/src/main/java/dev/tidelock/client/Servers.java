@@ -42,6 +42,8 @@ final class Servers {
     private final @Nullable Tokens tokens;
     private final CopyOnWriteArrayList<String> known;
 
+    private final List<Runnable> closers = new CopyOnWriteArrayList<>();
+
     // Owned by the loop.
     private final Map<String, ManagedChannel> channels = new HashMap<>();
     /** A channel that was given up may still carry streams. */
@@ -203,7 +205,13 @@ final class Servers {
         return tls == null ? builder.usePlaintext() : builder.sslContext(tls);
     }
 
+    /** Any thread may call. */
+    void onClose(Runnable closer) {
+        closers.add(closer);
+    }
+
     void close() {
+        closers.forEach(Runnable::run);
         channels.values().forEach(ManagedChannel::shutdownNow);
         channels.clear();
     }

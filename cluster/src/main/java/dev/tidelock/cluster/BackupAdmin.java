@@ -9,10 +9,16 @@ public interface BackupAdmin {
 
     Backup.Batch read(Backup.Read request);
 
+    Backup.Fetched fetch(Backup.Fetch request);
+
     /** Changes nothing if it is refused. Otherwise it ends any restore that was not finished, and refuses deploys from then on. */
     Restore.Begun begin(Restore request);
 
     void load(Restore.Piece piece);
+
+    Restore.Lacking gaps(Restore.Gaps request);
+
+    void store(Restore.Store chunk);
 
     Restore.Reply finish(Restore request);
 

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -27,6 +28,8 @@ public interface ClusterAdmin {
     Deploy.Reply deploy(Deploy request);
 
     Undeploy.Reply undeploy(Undeploy request);
+
+    Purge.Reply purge(Purge request);
 
     /** Returns when the connector runs there. */
     Move.Reply move(Move request);

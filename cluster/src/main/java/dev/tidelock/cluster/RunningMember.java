@@ -130,7 +130,8 @@ final class RunningMember implements Member {
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower);
-        admin = new AdminDesk(self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls);
+        admin = new AdminDesk(
+                self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls, copies.transfers());
 
         controller.serve(copies::lastOrders);
         warmUps.serve();
@@ -143,7 +144,7 @@ final class RunningMember implements Member {
         new Queries(copies, this::fault).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
-        new Loads(copies, view, follower::refresh).serve(calls);
+        new Loads(self.id(), copies, view, follower::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);
         BacklogLimiter.serve(calls, copies);
         copies.space().start();

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,6 +43,10 @@ public final class Succession {
 
         public boolean hasSlotIn(Set<String> names) {
             return slots.stream().anyMatch(slot -> names.contains(slot.name()));
+        }
+
+        public boolean isNamed(String other) {
+            return name.equals(other) || hasSlotIn(Set.of(other));
         }
 
         public boolean startsWithTokens() {
@@ -82,6 +87,12 @@ public final class Succession {
         /** Whether it can hold anything but the connector's own tokens, if those places may have items from a port that is gone. */
         public boolean mayHoldItems(Set<String> stranded) {
             return circuit == NO_CIRCUIT || before.hasSlotIn(stranded);
+        }
+
+        /** With an heir that an operator has chosen, of whose ways nothing is known to be the same. */
+        public Match withHeir(Holder chosen) {
+            return new Match(
+                    before, chosen, "as --keep says", circuit, null, false, false, true, false, false, false, false);
         }
 
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
@@ -175,9 +186,13 @@ public final class Succession {
         return holders(old.beyond(oldProfiles(chosen)));
     }
 
-    /** The old holders of running totals, which never run out of what they have now. */
-    public Set<Holder> totals() {
-        return holders(old.profiles.stream().filter(Profile::total).toList());
+    /** The new holder of that name and kind, if puts can reach it and it takes over from none. */
+    public Optional<Holder> vacant(End.Kind kind, String name) {
+        return next.profiles.stream()
+                .filter(profile -> profile.circuit() == NO_CIRCUIT && pairing.partner(profile) == null)
+                .map(Profile::holder)
+                .filter(holder -> holder.kind() == kind && holder.isNamed(name))
+                .findAny();
     }
 
     /** The chosen old holders, and all that are upstream or downstream of them. */

@@ -6,7 +6,8 @@ import dev.tidelock.model.End;
  * Sends a {@link Stock}, or a run of a buffer's items, to an end of the next deployment.
  *
  * @param end numbered through the new part's fragments in order, or {@link #NO_END}
- * @param skip so many of the buffer's oldest items go elsewhere
+ * @param skip so many of the buffer's oldest items go elsewhere. A writing half may still let go of its oldest, so there it
+ *     is the number of the first item that goes here, as {@link Stock#front} counts.
  * @param count of the buffer's items that go here
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
  */

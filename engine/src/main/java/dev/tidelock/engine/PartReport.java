@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One part as its leader sees it.
  *
- * @param drained frozen, with no round unfinished and no item on its way to another shard
+ * @param drained frozen, with no round unfinished and no item on its way to a half that it has not agreed with
  * @param outOfStep a buffer's halves disagree about what was saved. If that lasts, one of their shards has lost records.
  * @param inDoubt prepared rounds that wait for their decision
  * @param steps those decided here since the term began

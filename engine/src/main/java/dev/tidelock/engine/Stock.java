@@ -6,16 +6,27 @@ import dev.tidelock.model.Value;
 /**
  * How much one port, buffer or cell holds.
  *
- * @param kind {@code POP} for a buffer
+ * @param kind {@code POP} for a buffer, and {@code PUSH} for the writing half of a split one, if that has any items
  * @param items acknowledged items that would be lost with it: a buffer's content, a port's kept takes, or a
  *     cell's content unless that is its initial one
  * @param bytes about what it takes of the heap, if it shares no value with another
- * @param front for a buffer, the number of its oldest item, which is negative if the deployment began with it; for a
+ * @param front for a buffer, its reader's number for the oldest item, which is negative if the deployment began with it; for a
  *     cell, a fingerprint of its content, which is 0 only if it is empty
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  */
 public record Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure) {
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {
         this(kind, name, items, bytes, front, false);
+    }
+
+    /** The number that a buffer's next item gets. */
+    public long end() {
+        return front + items;
+    }
+
+    /** Of a writing half: those items that the reading half lacks. That has an item before this one lets it go. */
+    public Stock beyond(Stock reader) {
+        long left = Math.clamp(end() - reader.end(), 0, items);
+        return new Stock(kind, name, left, bytes, end() - left);
     }
 }

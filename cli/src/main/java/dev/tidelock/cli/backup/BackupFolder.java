@@ -1,6 +1,7 @@
 package dev.tidelock.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Backup;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +29,18 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * chunks/3f/3f9a…                        named by the SHA-256 of its content
  * backup-000002-20270108T091500Z-HASH.json   a {@link Manifest}: its number, its time, and the start of its SHA-256
+ * finished/backup-000002-…-HASH          empty; it shows that a manifest which is gone was there
  * </pre>
  *
- * A file gets its name only once it is whole on the disk, and a manifest only after all its chunks. No file is ever changed,
- * unless it is damaged. So a backup that fails spoils none, and several may run at once.
+ * A file gets its name only once it is whole on the disk, a manifest only after all its chunks, and its mark after that.
+ * No file is ever changed, unless it is damaged. So a backup that fails spoils none, and several may run at once.
  */
 public final class BackupFolder {
     private static final Pattern MANIFEST = Pattern.compile("backup-([0-9]{1,18})-\\w+-([0-9a-f]{16})\\.json");
     private static final Pattern CHUNK = Pattern.compile("[0-9a-f]{64}");
+    private static final String MARKS = "finished";
+    private static final Comparator<Entry> OLDEST_FIRST =
+            Comparator.comparingLong(Entry::number).thenComparing(Entry::file);
 
     /** A manifest's file. */
     public record Entry(long number, String hash, Path file) {}
@@ -45,7 +51,7 @@ public final class BackupFolder {
         this.root = root;
     }
 
-    /** The oldest first. It fails if there is none. */
+    /** The oldest first. The newest that was finished is among them even if its manifest is gone. It fails if there is none. */
     public List<Entry> backups() throws IOException {
         List<Entry> all = list();
         if (all.isEmpty()) {
@@ -55,6 +61,9 @@ public final class BackupFolder {
     }
 
     public Manifest read(Entry entry) throws IOException {
+        if (!Files.exists(entry.file())) {
+            throw damaged(entry.file());
+        }
         byte[] json = Files.readAllBytes(entry.file());
         if (!Backup.nameOf(json).startsWith(entry.hash())) {
             throw damaged(entry.file());
@@ -68,15 +77,19 @@ public final class BackupFolder {
     }
 
     /** Reads the chunks that are not among {@code sound} yet, and adds them to it. It fails at the first that is damaged. */
-    public void verify(Manifest manifest, Set<String> sound, Progress progress) throws IOException {
-        for (Manifest.State state : manifest.shards()) {
-            for (String name : state.chunks()) {
-                if (!sound.contains(name)) {
-                    progress.add(chunk(name).length);
-                    sound.add(name);
-                }
-            }
-        }
+    public void verify(Manifest manifest, Set<String> sound, Progress progress)
+            throws IOException, InterruptedException {
+        List<String> unread = manifest.shards().stream()
+                .flatMap(state -> Stream.concat(state.chunks().stream(), state.backlog().stream()))
+                .distinct()
+                .filter(name -> !sound.contains(name))
+                .toList();
+        var _ = new Transfers().sumOver(unread, name -> {
+            int bytes = chunk(name).length;
+            progress.add(bytes);
+            return bytes;
+        });
+        sound.addAll(unread);
     }
 
     /** Makes the folder if need be, and returns the number for a backup whose instant is yet to come. */
@@ -97,7 +110,7 @@ public final class BackupFolder {
     /** Null if it is missing or damaged. */
     byte @Nullable [] soundChunk(String name) throws IOException {
         try (InputStream file = Files.newInputStream(pathOf(name))) {
-            byte[] content = file.readNBytes(Backup.CHUNK_BYTES + 1);
+            byte[] content = file.readNBytes(Backup.BACKLOG_CHUNK_BYTES + 1);
             return Backup.nameOf(content).equals(name) ? content : null;
         } catch (NoSuchFileException e) {
             return null;
@@ -122,25 +135,40 @@ public final class BackupFolder {
         sync(root);
         byte[] json = Json.write(manifest).toByteArray();
         String time = manifest.takenAt().replaceAll("\\W", "");
-        write(
-                root.resolve(
-                        String.format(Locale.ROOT, "backup-%06d-%s-%.16s.json", number, time, Backup.nameOf(json))),
-                json);
+        String name = String.format(Locale.ROOT, "backup-%06d-%s-%.16s", number, time, Backup.nameOf(json));
+        write(root.resolve(name + ".json"), json);
+        Path marks = Files.createDirectories(root.resolve(MARKS));
         sync(root);
+        Files.write(marks.resolve(name), new byte[0]);
+        sync(marks);
     }
 
     private List<Entry> list() throws IOException {
         if (!Files.isDirectory(root)) {
             throw Failure.badInput(root + ": no such folder");
         }
+        List<Entry> found = entries(MoreFiles.listFiles(root));
+        if (Files.isDirectory(root.resolve(MARKS))) {
+            // Older manifests may have been deleted on purpose.
+            List<Entry> finished = entries(Lists.transform(
+                    MoreFiles.listFiles(root.resolve(MARKS)), mark -> root.resolve(mark.getFileName() + ".json")));
+            if (!finished.isEmpty()
+                    && (found.isEmpty() || OLDEST_FIRST.compare(finished.getLast(), found.getLast()) > 0)) {
+                found.add(finished.getLast());
+            }
+        }
+        return found;
+    }
+
+    private static List<Entry> entries(List<Path> files) {
         List<Entry> found = new ArrayList<>();
-        for (Path file : MoreFiles.listFiles(root)) {
+        for (Path file : files) {
             Matcher name = MANIFEST.matcher(file.getFileName().toString());
             if (name.matches()) {
                 found.add(new Entry(Long.parseLong(name.group(1)), name.group(2), file));
             }
         }
-        found.sort(Comparator.comparingLong(Entry::number).thenComparing(Entry::file));
+        found.sort(OLDEST_FIRST);
         return found;
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.cli.backup;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.client.TidelockException.Code;
@@ -21,6 +22,9 @@ import java.util.function.Function;
 public final class Download {
     /** A capture is lost with its server. The next try fetches only what has changed since. */
     private static final int TRIES = 3;
+
+    /** A server gives up a capture that has not been read for a minute. */
+    private static final double REMINDERS_PER_SECOND = 0.1;
 
     /** {@code sentBytes} is how much of it the folder lacked. */
     public record Result(long number, Manifest manifest, long sentBytes) {}
@@ -62,26 +66,48 @@ public final class Download {
 
     private Manifest.State save(String id, Backup.Capture capture) throws IOException, InterruptedException {
         List<String> chunks = new ArrayList<>();
+        List<String> backlog = new ArrayList<>();
         long bytes = 0;
+        long backlogBytes = 0;
+        RateLimiter reminders = RateLimiter.create(REMINDERS_PER_SECOND);
         for (long next = 0; ; next++) {
-            long batch = next;
-            long added = transfers.inTurn(() -> saveBatch(
-                    wanted -> admin.call(
-                            "backup-read",
-                            new Backup.Read(id, capture.shard(), capture.server(), batch, wanted),
-                            Backup.Batch.class),
-                    chunks));
-            if (added == 0) {
-                return new Manifest.State(capture, bytes, chunks);
+            long number = next;
+            Function<Set<String>, Backup.Batch> read = wanted -> admin.call(
+                    "backup-read",
+                    new Backup.Read(id, capture.shard(), capture.server(), number, wanted),
+                    Backup.Batch.class);
+            Backup.Batch batch = transfers.inTurn(() -> read.apply(Set.of()));
+            if (batch.endsCapture()) {
+                return new Manifest.State(capture, bytes, chunks, backlogBytes, backlog);
             }
-            bytes += added;
-            progress.add(added);
+            chunks.addAll(batch.chunks());
+            backlog.addAll(batch.backlog());
+            bytes += transfers.inTurn(() -> saveBatch(read, batch.chunks()));
+            backlogBytes += transfers.sumOver(batch.backlog(), name -> {
+                if (reminders.tryAcquire()) {
+                    var _ = read.apply(Set.of());
+                }
+                return saveBacklogChunk(capture.shard(), name);
+            });
         }
     }
 
-    /** Adds the batch's names to {@code chunks}, and returns its length. */
-    private long saveBatch(Function<Set<String>, Backup.Batch> read, List<String> chunks) throws IOException {
-        List<String> names = read.apply(Set.of()).chunks();
+    /** Returns its length. */
+    private int saveBacklogChunk(int shard, String name) throws IOException {
+        byte[] content = folder.soundChunk(name);
+        if (content == null) {
+            content = Base64.getDecoder()
+                    .decode(admin.call("backup-fetch", new Backup.Fetch(shard, name), Backup.Fetched.class)
+                            .content());
+            folder.add(name, content);
+            sentBytes.addAndGet(content.length);
+        }
+        progress.add(content.length);
+        return content.length;
+    }
+
+    /** Returns the length of these chunks of the state. */
+    private long saveBatch(Function<Set<String>, Backup.Batch> read, List<String> names) throws IOException {
         Multiset<String> lacking = HashMultiset.create();
         long bytes = 0;
         for (String name : names) {
@@ -100,7 +126,7 @@ public final class Download {
             sentBytes.addAndGet(content.length);
             bytes += (long) lacking.count(name) * content.length;
         }
-        chunks.addAll(names);
+        progress.add(bytes);
         return bytes;
     }
 }

@@ -13,10 +13,19 @@ public record Manifest(
         int format, String takenAt, Backup.Formats formats, List<String> connectors, List<State> shards) {
     static final int FORMAT = 1;
 
-    /** One shard's state is its chunks, end to end. */
-    public record State(Backup.Capture capture, long bytes, List<String> chunks) {}
+    /**
+     * One shard's state is its {@code chunks}, end to end.
+     *
+     * @param backlog the further chunks that the state lists
+     */
+    public record State(
+            Backup.Capture capture, long bytes, List<String> chunks, long backlogBytes, List<String> backlog) {
+        long allBytes() {
+            return bytes + backlogBytes;
+        }
+    }
 
     public long bytes() {
-        return shards.stream().mapToLong(State::bytes).sum();
+        return shards.stream().mapToLong(State::allBytes).sum();
     }
 }

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -14,7 +17,8 @@ import java.util.concurrent.Semaphore;
 
 /** Runs the transfers of all shards side by side, with only a few of their pieces in memory at once. */
 public final class Transfers {
-    private static final int PIECES_AT_ONCE = 4;
+    /** Enough for round trips, hashing and fsyncs to overlap. */
+    private static final int PIECES_AT_ONCE = 6;
 
     /** Calls an administrative method. Any thread may. */
     public interface Admin {
@@ -26,7 +30,7 @@ public final class Transfers {
     }
 
     interface Step<R> {
-        R run() throws IOException;
+        R run() throws IOException, InterruptedException;
     }
 
     /** Fair, so that no shard's capture is left unread until its server gives it up. */
@@ -39,6 +43,20 @@ public final class Transfers {
         } finally {
             turns.release();
         }
+    }
+
+    /** Does the work for each of many chunks, in about their order, and returns the sum of its results. */
+    long sumOver(List<String> chunks, Work<String, Integer> work) throws IOException, InterruptedException {
+        Queue<String> left = new ConcurrentLinkedQueue<>(chunks);
+        List<Long> sums = forEach(Collections.nCopies(Math.min(PIECES_AT_ONCE, chunks.size()), left), queue -> {
+            long sum = 0;
+            for (String next = queue.poll(); next != null; next = queue.poll()) {
+                String name = next;
+                sum += inTurn(() -> work.apply(name));
+            }
+            return sum;
+        });
+        return sums.stream().mapToLong(Long::longValue).sum();
     }
 
     /** The first failure ends the rest, and is thrown. */

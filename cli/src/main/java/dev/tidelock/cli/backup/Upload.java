@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Restore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.function.LongConsumer;
 /** Restores one backup, which has been verified, by the calls that {@link Restore} describes. */
 public final class Upload {
     private static final int CATALOG_TRIES = 5;
+    private static final int LEADER_TRIES = 5;
+    private static final Duration COPIES_POLL = Duration.ofMillis(200);
 
     private final Transfers.Admin admin;
     private final BackupFolder folder;
@@ -48,10 +51,11 @@ public final class Upload {
                 .filter(state -> begun.shards().contains(state.capture().shard()))
                 .toList();
         progress.begin(
-                "Restoring", wanted.stream().mapToLong(Manifest.State::bytes).sum());
+                "Restoring", wanted.stream().mapToLong(Manifest.State::allBytes).sum());
         try {
             var _ = transfers.forEach(wanted, state -> {
                 load(state, begun.stamp(), progress::add);
+                storeBacklog(state.capture().shard());
                 return true;
             });
 
@@ -92,6 +96,37 @@ public final class Upload {
             next += bytes;
             sent.accept(bytes);
         }
+    }
+
+    /** The shard says what it lacks, so a failover costs only the chunks that no other copy had fetched. */
+    private void storeBacklog(int shard) throws IOException, InterruptedException {
+        int failures = 0;
+        while (true) {
+            Restore.Lacking lacking = admin.call("restore-gaps", new Restore.Gaps(shard), Restore.Lacking.class);
+            if (lacking.whole()) {
+                return;
+            }
+            if (lacking.chunks().isEmpty()) {
+                Thread.sleep(COPIES_POLL);
+            }
+            try {
+                var _ = transfers.sumOver(lacking.chunks(), name -> storeChunk(lacking.server(), shard, name));
+            } catch (TidelockException e) {
+                if (e.code() != TidelockException.Code.UNREACHABLE || ++failures == LEADER_TRIES) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private int storeChunk(String server, int shard, String name) throws IOException {
+        byte[] content = folder.chunk(name);
+        var _ = admin.call(
+                "restore-store",
+                new Restore.Store(server, shard, Base64.getEncoder().encodeToString(content)),
+                Object.class);
+        progress.add(content.length);
+        return content.length;
     }
 
     private int loadPiece(Backup.Capture capture, long stamp, long offset, Iterator<String> chunks) throws IOException {

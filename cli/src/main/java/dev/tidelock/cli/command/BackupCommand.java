@@ -84,7 +84,7 @@ final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    private int verify(BackupFolder folder, Progress progress) throws IOException {
+    private int verify(BackupFolder folder, Progress progress) throws IOException, InterruptedException {
         progress.begin("Checking", 0);
         Set<String> sound = new HashSet<>();
         List<Checked> checked = new ArrayList<>();

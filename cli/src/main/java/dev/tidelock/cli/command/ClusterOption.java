@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.backup.Transfers;
+import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.model.Json;
@@ -74,11 +75,11 @@ final class ClusterOption {
 
     /** For many calls in a row. */
     static Transfers.Admin admin(Tidelock connection) {
+        AdminClient admin = connection.admin().keepingConnections();
         return new Transfers.Admin() {
             @Override
             public <T> T call(String method, Object request, Class<T> reply) {
-                return readReply(
-                        connection.admin().call(method, Json.write(request).toStringUtf8()), reply);
+                return readReply(admin.call(method, Json.write(request).toStringUtf8()), reply);
             }
         };
     }

@@ -8,6 +8,7 @@ import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Settings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -56,6 +57,19 @@ final class DeployCommand implements Callable<Integer> {
     @Nullable
     Long maxBytes;
 
+    @Option(
+            names = "--keep",
+            paramLabel = "BUFFER",
+            description =
+                    "Keep this buffer's items, though the change would be refused for them. OLD=NEW also names the buffer that gets them.")
+    List<String> keep = new ArrayList<>();
+
+    @Option(names = "--drop", paramLabel = "BUFFER", description = "Drop this buffer's items in the change.")
+    List<String> drop = new ArrayList<>();
+
+    @Option(names = "--reuse", description = "Deploy under a forgotten name, though its old requests could fire again.")
+    boolean reuse;
+
     @Mixin
     Consent consent;
 
@@ -71,7 +85,8 @@ final class DeployCommand implements Callable<Integer> {
         Settings settings = settings();
         Connector connector = source.compile();
         List<PlacementRule> rules = source.rules(connector, this::sites);
-        Deploy.Reply preview = deploy(new Deploy(name, connector, rules, settings, force, false), "");
+        Deploy.Reply preview =
+                deploy(new Deploy(name, connector, rules, settings, force, false, keep, drop, reuse), "");
         if (preview.applied()) {
             return report(preview, preview.changed() ? "Deployed " + name : name + " is unchanged");
         }
@@ -84,7 +99,9 @@ final class DeployCommand implements Callable<Integer> {
         }
         // An answer to the question holds only for the difference that was shown.
         String ifVersion = consent.given ? "" : preview.ifVersion();
-        return report(deploy(new Deploy(name, connector, rules, settings, force, true), ifVersion), "Changed " + name);
+        return report(
+                deploy(new Deploy(name, connector, rules, settings, force, true, keep, drop, reuse), ifVersion),
+                "Changed " + name);
     }
 
     private Settings settings() {

@@ -95,7 +95,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private static Manifest readWhole(BackupFolder folder, BackupFolder.Entry entry, Progress progress)
-            throws IOException {
+            throws IOException, InterruptedException {
         try {
             Manifest manifest = folder.read(entry);
             progress.begin("Checking", manifest.bytes());

@@ -40,6 +40,7 @@ public final class RootCommand {
             GraphCommand.class,
             DeployCommand.class,
             UndeployCommand.class,
+            PurgeCommand.class,
             MoveCommand.class,
             PutCommand.class,
             TakeCommand.class,

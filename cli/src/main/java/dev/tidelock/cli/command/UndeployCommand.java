@@ -17,6 +17,12 @@ final class UndeployCommand implements Runnable {
     @Option(names = "--force", description = "Drop the items that it has not delivered.")
     boolean force;
 
+    @Option(
+            names = "--forget",
+            description =
+                    "Also erase its clients' outcomes and marks, even if it was undeployed before. The name can then be deployed again only with --reuse.")
+    boolean forget;
+
     @Mixin
     ClusterOption cluster;
 
@@ -26,9 +32,9 @@ final class UndeployCommand implements Runnable {
     @Override
     public void run() {
         try (var _ = Slow.saying("Stopping " + name)) {
-            Undeploy.Reply reply = cluster.call("undeploy", new Undeploy(name, force), Undeploy.Reply.class);
+            Undeploy.Reply reply = cluster.call("undeploy", new Undeploy(name, force, forget), Undeploy.Reply.class);
             String loss = reply.dropped() == 0 ? "" : " and dropped " + Output.count(reply.dropped(), "item");
-            output.report(reply, () -> Output.line("Undeployed " + name + loss + "."));
+            output.report(reply, () -> Output.line((forget ? "Forgot " : "Undeployed ") + name + loss + "."));
         }
     }
 }

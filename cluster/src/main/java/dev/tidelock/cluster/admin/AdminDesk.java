@@ -12,6 +12,7 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -33,6 +34,7 @@ import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.ChunkTransfers;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
@@ -68,6 +70,7 @@ public final class AdminDesk implements ClusterAdmin {
     private final Calls calls;
     private final Leaders leaders;
     private final LeaderCalls leaderCalls;
+    private final ChunkTransfers transfers;
     private final Inspector inspector;
     private final DeployCheck deployCheck;
     private final ReadingRoom details;
@@ -86,7 +89,8 @@ public final class AdminDesk implements ClusterAdmin {
             Adoption adoption,
             Calls calls,
             Leaders leaders,
-            LeaderCalls leaderCalls) {
+            LeaderCalls leaderCalls,
+            ChunkTransfers transfers) {
         this.self = self;
         this.view = view;
         this.follower = follower;
@@ -95,6 +99,7 @@ public final class AdminDesk implements ClusterAdmin {
         this.calls = calls;
         this.leaders = leaders;
         this.leaderCalls = leaderCalls;
+        this.transfers = transfers;
         inspector = new Inspector(calls, leaderCalls, leaders);
         deployCheck = new DeployCheck();
         details = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
@@ -111,6 +116,7 @@ public final class AdminDesk implements ClusterAdmin {
         calls = desk.calls;
         leaders = desk.leaders;
         leaderCalls = desk.leaderCalls;
+        transfers = desk.transfers;
         inspector = desk.inspector;
         deployCheck = desk.deployCheck;
         details = desk.details;
@@ -138,6 +144,12 @@ public final class AdminDesk implements ClusterAdmin {
     public Undeploy.Reply undeploy(Undeploy request) {
         DeployCheck.requireName(request.name());
         return change(Controller.UNDEPLOY, Subject.connector(request.name()), request, DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public Purge.Reply purge(Purge request) {
+        DeployCheck.requireName(request.connector());
+        return change(Controller.PURGE, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
     }
 
     @Override
@@ -209,7 +221,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public BackupAdmin backups() {
-        return new BackupDesk(this, calls, leaderCalls);
+        return new BackupDesk(this, calls, leaderCalls, transfers);
     }
 
     @Override

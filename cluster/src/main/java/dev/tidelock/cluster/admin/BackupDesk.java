@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.BackupAdmin;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.catalog.Shard;
@@ -8,12 +10,14 @@ import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Restores;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.Captures;
+import dev.tidelock.cluster.shard.ChunkTransfers;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Loads;
 import java.time.Duration;
+import java.util.Base64;
 
 /** Passes the calls of a backup or a restore to the servers that they concern. It keeps nothing, so each may come to any server. */
-record BackupDesk(AdminDesk desk, Calls calls, LeaderCalls leaders) implements BackupAdmin {
+record BackupDesk(AdminDesk desk, Calls calls, LeaderCalls leaders, ChunkTransfers transfers) implements BackupAdmin {
     private static final Duration PIECE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration STAGE_PATIENCE = Duration.ofMinutes(3);
 
@@ -28,6 +32,16 @@ record BackupDesk(AdminDesk desk, Calls calls, LeaderCalls leaders) implements B
     }
 
     @Override
+    public Backup.Fetched fetch(Backup.Fetch request) {
+        if (!request.chunk().matches("[0-9a-f]{64}")) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "a chunk's name is its SHA-256, in hexadecimal");
+        }
+        return new Backup.Fetched(Base64.getEncoder()
+                .encodeToString(transfers.fetch(request.shard(), HashCode.fromString(request.chunk()))));
+    }
+
+    @Override
     public Restore.Begun begin(Restore request) {
         return desk.change(Restores.BEGIN, Subject.RESTORE, request, STAGE_PATIENCE);
     }
@@ -35,6 +49,16 @@ record BackupDesk(AdminDesk desk, Calls calls, LeaderCalls leaders) implements B
     @Override
     public void load(Restore.Piece piece) {
         leaders.call(piece.shard(), piece.shard() == Shard.CATALOG ? Restores.LOAD : Loads.LOAD, piece, PIECE_PATIENCE);
+    }
+
+    @Override
+    public Restore.Lacking gaps(Restore.Gaps request) {
+        return leaders.call(request.shard(), Loads.GAPS, request, PIECE_PATIENCE);
+    }
+
+    @Override
+    public void store(Restore.Store chunk) {
+        transfers.store(chunk.server(), chunk.shard(), Loads.decode(chunk.content()));
     }
 
     @Override

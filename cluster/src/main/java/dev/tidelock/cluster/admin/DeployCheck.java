@@ -10,6 +10,7 @@ import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a deploy at the server that received it, so that the catalog's leader is spared the work. */
@@ -23,6 +24,9 @@ final class DeployCheck {
         requireName(request.name());
         if (request.connector() == null || request.placement().stream().anyMatch(Objects::isNull)) {
             throw bad("a deploy needs a connector, and each of its placement rules must be an object");
+        }
+        if (Stream.concat(request.keep().stream(), request.drop().stream()).anyMatch(Objects::isNull)) {
+            throw bad("'keep' and 'drop' list the names of buffers");
         }
         long expressionBytes;
         try {

@@ -7,8 +7,11 @@ import java.util.Set;
 
 /** Captures every shard's state as of one instant. The servers keep the captures while they are {@linkplain Read read}. */
 public record Backup() {
-    /** No chunk is larger. */
+    /** No chunk of a state is larger. */
     public static final int CHUNK_BYTES = 1 << 20;
+
+    /** Nor is one of a backlog, whose last item may take it past its usual size. */
+    public static final int BACKLOG_CHUNK_BYTES = 4 << 20;
 
     /** The name of a chunk with this content. */
     public static String nameOf(byte[] chunk) {
@@ -41,8 +44,19 @@ public record Backup() {
     /**
      * A stretch of a capture.
      *
-     * @param chunks their names, in order; none once the capture has ended
+     * @param chunks their names, in order
      * @param contents of the wanted ones, by name, in base64
+     * @param backlog the names of chunks that the state lists. They can be {@linkplain Fetch fetched} while the capture is kept.
      */
-    public record Batch(List<String> chunks, Map<String, String> contents) {}
+    public record Batch(List<String> chunks, Map<String, String> contents, List<String> backlog) {
+        public boolean endsCapture() {
+            return chunks.isEmpty() && backlog.isEmpty();
+        }
+    }
+
+    /** Asks for a chunk of a shard's backlog. */
+    public record Fetch(int shard, String chunk) {}
+
+    /** Its content, in base64. */
+    public record Fetched(String content) {}
 }

@@ -6,7 +6,7 @@ import java.util.Set;
 
 /**
  * Fills a cluster that has no connectors from a {@link Backup}. The caller loads the backup's catalog, begins, loads the
- * shards that it is told to, and finishes. Nothing is served until then.
+ * shards that it is told to, stores the chunks that those lack, and finishes. Nothing is served until then.
  *
  * @param id random, and the same in all the calls of one restore
  * @param sites new names for the backup's sites
@@ -34,6 +34,21 @@ public record Restore(String id, Backup.Formats formats, Map<String, String> sit
      * @param content in base64
      */
     public record Piece(String id, long stamp, int shard, long term, long offset, String content, boolean last) {}
+
+    /** Asks which chunks of its backlog a loaded shard lacks. */
+    public record Gaps(int shard) {}
+
+    /**
+     * What a shard lacks.
+     *
+     * @param server its leader, from which the other copies fetch
+     * @param chunks the names of the next that it lacks
+     * @param whole whether a majority of the copies has saved all
+     */
+    public record Lacking(String server, List<String> chunks, boolean whole) {}
+
+    /** A chunk for that server's copy of a shard, in base64. */
+    public record Store(String server, int shard, String content) {}
 
     /** The connectors run. The notes say where this cluster cannot follow their placement rules. */
     public record Reply(List<String> connectors, List<String> notes) {}

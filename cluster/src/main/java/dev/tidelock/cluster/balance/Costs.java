@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.balance;
 
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.Traffic;
 
 /** What work costs a machine, in cores. Only the ratios steer the balancer, apart from what counts as idle. See journal/balancing.md. */
@@ -37,6 +38,11 @@ final class Costs {
 
     /** Fewer uses a second than this keep no connection busy. */
     private static final double BUSY_USES = 20;
+
+    private static final double COPIED_BYTES_PER_CORE_SECOND = 100e6;
+
+    /** Load is not expected to stay as it is for longer. */
+    private static final double PAYBACK_SECONDS = 300;
 
     private Costs() {}
 
@@ -77,5 +83,10 @@ final class Costs {
 
     static boolean talks(double uses) {
         return uses >= BUSY_USES;
+    }
+
+    /** What a move must save in order to pay for copying a backlog. Each new copy reads, hashes, sends and writes it. */
+    static double copying(long backlogBytes) {
+        return Shard.COPIES * backlogBytes / COPIED_BYTES_PER_CORE_SECOND / PAYBACK_SECONDS;
     }
 }

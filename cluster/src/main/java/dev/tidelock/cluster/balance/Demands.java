@@ -51,11 +51,15 @@ final class Demands {
                                 : deployment.layout().part(part.shard());
                 Traffic traffic = part.traffic();
                 if (place != null && traffic != null && !disturbed.contains(part.connector())) {
-                    Demand measured = new Demand(traffic, surplusShare * Costs.firing(traffic), part.clientSite());
+                    Demand measured = new Demand(
+                            traffic,
+                            surplusShare * Costs.firing(traffic),
+                            part.clientSite(),
+                            part.buffers().bytes());
                     demands.compute(
                             new PartName(part.deployment(), place.origin()),
                             (_, known) -> smoothed(
-                                    Objects.requireNonNullElse(known, new Demand(traffic, 0, null)),
+                                    Objects.requireNonNullElse(known, new Demand(traffic, 0, null, 0)),
                                     measured,
                                     seconds));
                 }
@@ -71,7 +75,8 @@ final class Demands {
         return new Demand(
                 known.traffic().towards(measured.traffic(), weight),
                 known.surplus() - Math.expm1(-seconds / SURPLUS_SECONDS) * (measured.surplus() - known.surplus()),
-                measured.clientSite());
+                measured.clientSite(),
+                measured.backlogBytes());
     }
 
     /** The server's unexplained engine time, as a multiple of what its traffic explains. */

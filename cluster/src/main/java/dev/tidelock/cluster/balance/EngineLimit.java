@@ -51,7 +51,11 @@ final class EngineLimit {
     /** It keeps enough uses to count as busy. */
     private static Demand engineAlone(Demand demand) {
         double uses = Math.min(demand.traffic().uses(), Costs.RECORDS);
-        return new Demand(new Traffic(0, 0, 0, uses, 0, 0, 0, 0), WEIGHT * cores(demand), demand.clientSite());
+        return new Demand(
+                new Traffic(0, 0, 0, uses, 0, 0, 0, 0),
+                WEIGHT * cores(demand),
+                demand.clientSite(),
+                demand.backlogBytes());
     }
 
     private static double cores(Demand demand) {

@@ -39,8 +39,9 @@ record Picture(
      *
      * @param surplus cores that its engine takes beyond what its traffic explains, as dear expressions do
      * @param clientSite where most of its clients are, if that is known
+     * @param backlogBytes what its buffers hold, which a move would have to copy
      */
-    record Demand(Traffic traffic, double surplus, @Nullable String clientSite) {
-        static final Demand NONE = new Demand(Traffic.NONE, 0, null);
+    record Demand(Traffic traffic, double surplus, @Nullable String clientSite, long backlogBytes) {
+        static final Demand NONE = new Demand(Traffic.NONE, 0, null, 0);
     }
 }

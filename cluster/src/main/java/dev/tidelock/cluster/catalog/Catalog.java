@@ -46,16 +46,17 @@ public record Catalog(
         return new Catalog(FORMAT, clusterId, version, servers, shards, deployments, settings);
     }
 
-    /** The rows that changed after {@code earlier}. */
+    /** The rows that changed after {@code earlier}, or all of the tables that have been {@linkplain Pruning pruned} beyond it. */
     public Catalog since(long earlier) {
+        long known = earlier < Pruning.horizon(this) ? 0 : earlier;
         return new Catalog(
                 format,
                 clusterId,
                 version,
                 servers.since(earlier),
                 shards.since(earlier),
-                deployments.since(earlier),
-                settings.since(earlier));
+                deployments.since(known),
+                settings.since(known));
     }
 
     /** Applies a delta that was taken since this version or an earlier one. */
@@ -63,14 +64,16 @@ public record Catalog(
         if (delta.version <= version) {
             return this;
         }
-        return new Catalog(
+        long horizon = Pruning.horizon(delta);
+        var merged = new Catalog(
                 format,
                 delta.clusterId,
                 delta.version,
                 servers.merge(delta.servers),
                 shards.merge(delta.shards),
-                deployments.merge(delta.deployments),
-                settings.merge(delta.settings));
+                version < horizon ? delta.deployments : deployments.merge(delta.deployments),
+                version < horizon ? delta.settings : settings.merge(delta.settings));
+        return horizon == 0 ? merged : Pruning.apply(merged);
     }
 
     public History history() {

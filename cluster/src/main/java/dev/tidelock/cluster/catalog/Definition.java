@@ -7,9 +7,18 @@ import dev.tidelock.model.PlacementRule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A deployment in full. It is large, so only the catalog's own copies keep it. */
-public record Definition(Connector connector, List<PlacementRule> placement, Plan plan) {
+public record Definition(Connector connector, List<PlacementRule> placement, Plan plan, Overrides overrides) {
+    public Definition {
+        overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
+    }
+
+    public Definition(Connector connector, List<PlacementRule> placement, Plan plan) {
+        this(connector, placement, plan, Overrides.NONE);
+    }
+
     /** By name. */
     public Map<String, Buffer> buffers() {
         Map<String, Buffer> buffers = new HashMap<>();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
  * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED
  * force     RUNNING -> FORCING -> CONCLUDING or DISCARDING, if need be -> CLEARING -> STOPPED
+ * forget    STOPPED -> FORGETTING -> STOPPED
  * give up   INSTALLING -> ABANDONING -> STOPPED
  * move      RUNNING -> MOVING -> SETTLING -> RUNNING, or MOVING -> STAYING -> RUNNING, or MOVING again if it has left
  * refusal   FREEZING, STOPPING, FORCING -> THAWING -> RUNNING
@@ -69,6 +70,8 @@ public record Deployment(
         CLEARING("stopping"),
         /** Removes what an unfinished install has started, and goes back to the layout before. */
         ABANDONING("stopping"),
+        /** Erases what the shards keep of a stopped connector. */
+        FORGETTING("stopping"),
         /** The shards keep only the clients' outcomes and marks. */
         STOPPED("stopped");
 
@@ -115,6 +118,19 @@ public record Deployment(
     public Deployment at(Stage next) {
         return new Deployment(
                 name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps);
+    }
+
+    /** Whether it is stopped, and no client has left an outcome or a mark. */
+    public boolean keepsNothing() {
+        return stage == Stage.STOPPED && layout.closedPorts().isEmpty() && !layout.needsConversion();
+    }
+
+    public Deployment forgetting() {
+        return new Deployment(name, Stage.FORGETTING, layout, null, null, dropped, toldTo, steps);
+    }
+
+    public Deployment forgotten() {
+        return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps);
     }
 
     public Deployment withLayout(Layout same) {

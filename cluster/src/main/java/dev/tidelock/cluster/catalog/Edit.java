@@ -63,7 +63,8 @@ public final class Edit {
         deployments.keySet().removeAll(refuted);
         Map<String, Table.Row<String>> others = new HashMap<>();
         take(view.settings(), base.settings(), shared, others);
-        settings.putAll(Maps.filterKeys(others, key -> !key.startsWith(History.MARK_AFTER)));
+        settings.putAll(
+                Maps.filterKeys(others, key -> !key.startsWith(History.MARK_AFTER) && !key.equals(Pruning.HORIZON)));
     }
 
     private <K extends Comparable<K>, V> void take(
@@ -152,7 +153,7 @@ public final class Edit {
         set(History.STOPPED, reason);
     }
 
-    private void set(String setting, String value) {
+    void set(String setting, String value) {
         settings.put(setting, new Table.Row<>(version, value));
     }
 

@@ -106,7 +106,8 @@ public final class Footprint {
     private String namesInWords() {
         return namesBytes < 1 << 20
                 ? ""
-                : " and the records of " + names + " undeployed names (" + (namesBytes >> 20) + " MiB)";
+                : " and the records of " + names + " undeployed names (" + (namesBytes >> 20)
+                        + " MiB, which `undeploy --forget` frees)";
     }
 
     /** A cell counts with its channel, since a layout does not list it. */
@@ -136,6 +137,10 @@ public final class Footprint {
 
     /** Both layouts of a change, and both places of a move, are in memory for a moment. */
     private void add(Deployment deployment) {
+        if (deployment.keepsNothing()) {
+            // Their number is bounded.
+            return;
+        }
         if (deployment.stage() == Deployment.Stage.STOPPED) {
             names++;
             namesBytes += NAME_BYTES

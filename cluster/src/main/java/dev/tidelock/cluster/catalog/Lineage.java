@@ -13,16 +13,31 @@ import java.util.Objects;
  * @param metFewer items that have not met an expression which this connector has beside the way to their place
  * @param wentElsewhere items that one of {@code formerReaders} may have had already
  * @param formerReaders take ports that are gone, or have lost a writer
+ * @param dropped how many items the change dropped, as its {@link Overrides} said
  */
 public record Lineage(
         List<String> stranded,
         Map<String, Long> cameOtherwise,
         Map<String, Long> metFewer,
         Map<String, Long> wentElsewhere,
-        List<String> formerReaders) {
+        List<String> formerReaders,
+        long dropped) {
     public static final Lineage NONE = new Lineage(List.of(), Map.of(), Map.of(), Map.of(), List.of());
 
     public Lineage {
         metFewer = Objects.requireNonNullElse(metFewer, Map.of());
+    }
+
+    public Lineage(
+            List<String> stranded,
+            Map<String, Long> cameOtherwise,
+            Map<String, Long> metFewer,
+            Map<String, Long> wentElsewhere,
+            List<String> formerReaders) {
+        this(stranded, cameOtherwise, metFewer, wentElsewhere, formerReaders, 0);
+    }
+
+    public Lineage withDropped(long items) {
+        return new Lineage(stranded, cameOtherwise, metFewer, wentElsewhere, formerReaders, items);
     }
 }

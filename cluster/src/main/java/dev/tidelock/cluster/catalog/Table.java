@@ -1,16 +1,18 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * An immutable map whose rows remember when they last changed. Rows are never deleted, so a delta is just rows. Versions
- * share their unchanged rows, or replaying a log of n deploys would take n² steps.
+ * An immutable map whose rows remember when they last changed. Only {@link Pruning} deletes any, so a delta is just rows.
+ * Versions share their unchanged rows, or replaying a log of n deploys would take n² steps.
  */
 public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
     /**
@@ -62,6 +64,14 @@ public record Table<K extends Comparable<K>, V>(Map<K, Row<V>> rows) {
 
     Table<K, V> merge(Table<K, V> delta) {
         return delta.rows.isEmpty() ? this : new Table<>(((TreePMap<K, Row<V>>) rows).plusAll(delta.rows));
+    }
+
+    Table<K, V> without(BiPredicate<K, Row<V>> unwanted) {
+        List<K> keys = rows.entrySet().stream()
+                .filter(row -> unwanted.test(row.getKey(), row.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return new Table<>(((TreePMap<K, Row<V>>) rows).minusAll(keys));
     }
 
     /** Other values with the same stamps. */

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.CatalogMachine;
@@ -71,6 +72,7 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
+    public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
     public static final Method<Move, Move.Reply> MOVE = new Method<>("move", Move.class, Move.Reply.class);
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
     public static final Method<Balance, Balance.Reply> BALANCE =
@@ -158,6 +160,10 @@ public final class Controller implements Copy.CatalogDuty {
                 REMOVE,
                 request -> Subject.server(request.server()),
                 (term, request, _) -> term.departures().remove(request));
+        serveChange(
+                PURGE,
+                request -> Subject.connector(request.connector()),
+                (term, request, id) -> term.deployer().purge(request, id));
         serveChange(
                 MOVE,
                 request -> Subject.connector(request.connector()),

@@ -1,15 +1,19 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.ForgottenNames;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -17,6 +21,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.Planner;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Settings;
 import java.util.ArrayList;
@@ -40,7 +45,8 @@ final class Deployer {
             List<PlacementRule> rules,
             Settings settings,
             String digest,
-            Set<String> remoteSites) {}
+            Set<String> remoteSites,
+            Overrides overrides) {}
 
     private record Placed(Definition definition, Layout layout) {}
 
@@ -98,8 +104,14 @@ final class Deployer {
         }
         // Only rules can cut a region, and so give its other nodes a choice of sites.
         Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
-        var recipe =
-                new Recipe(name, request.connector(), request.placement(), request.settings(), digest, remoteSites);
+        var recipe = new Recipe(
+                name,
+                request.connector(),
+                request.placement(),
+                request.settings(),
+                digest,
+                remoteSites,
+                running == null ? Overrides.NONE : new Overrides(request.keep(), request.drop(), null));
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
@@ -109,6 +121,7 @@ final class Deployer {
             }
         }
         writer.update(edit -> {
+            ForgottenNames.admit(edit, name, request.reuse());
             Layout layout = place(edit, recipe).layout();
             Deployment before = edit.base().deployments().get(name);
             edit.put(
@@ -122,10 +135,11 @@ final class Deployer {
         return reply(request, layout, true, true, difference);
     }
 
-    /** An install that cannot end would otherwise hold the name for ever. */
+    /** An install or a copy that cannot end would otherwise hold the name for ever. */
     void abandonIfForced(Undeploy request) {
         String name = request.name();
         if (request.force()) {
+            rollouts.giveUpCopy(name);
             writer.update(edit -> {
                 Deployment stuck = edit.base().deployments().get(name);
                 Layout coming = stuck == null ? null : stuck.coming();
@@ -144,24 +158,46 @@ final class Deployer {
         return whenSettled(name, () -> {
             // A repeat, after a lost answer, finds it stopped.
             Deployment known = writer.committed().deployments().get(name);
-            if (known != null && known.stage() == Stage.STOPPED) {
-                return new Undeploy.Reply(name, request.force() ? tellDropped(known, callId) : 0);
+            if (known == null || known.stage() != Stage.STOPPED) {
+                stop(request);
             }
-            Deployment running = writer.committed().requireDeployed(name);
-            List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
-            if (!request.force()) {
-                Rollout.requireDelivered(name, stocks, running.layout());
+            long dropped = request.force() ? tellDropped(row(name), callId) : 0;
+            if (request.forget() && !row(name).keepsNothing()) {
+                forget(row(name), request.force());
             }
-            writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
-            long dropped = rollouts.finish(name);
-            LOG.info("Undeployed {}, dropping {} items", name, dropped);
-            return new Undeploy.Reply(
-                    name,
-                    tellDropped(
-                            Objects.requireNonNull(
-                                    writer.committed().deployments().get(name)),
-                            callId));
+            return new Undeploy.Reply(name, dropped);
         });
+    }
+
+    private void stop(Undeploy request) {
+        String name = request.name();
+        Deployment running = writer.committed().requireDeployed(name);
+        List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
+        if (!request.force()) {
+            Rollout.requireDelivered(name, stocks, running.layout());
+            if (request.forget()) {
+                Rollout.requireDone(name, stocks);
+            }
+        }
+        writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
+        LOG.info("Undeployed {}, dropping {} items", name, rollouts.finish(name));
+    }
+
+    private void forget(Deployment stopped, boolean force) {
+        String name = stopped.name();
+        if (!force) {
+            Rollout.requireDone(name, rollouts.glance(name, stopped.layout()));
+        }
+        writer.update(edit -> {
+            ForgottenNames.add(edit, name);
+            edit.put(stopped.forgetting());
+        });
+        rollouts.finish(name);
+        LOG.info("Forgot {}", name);
+    }
+
+    private Deployment row(String name) {
+        return Objects.requireNonNull(writer.committed().deployments().get(name));
     }
 
     /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */
@@ -182,11 +218,52 @@ final class Deployer {
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
     void placeAgain(String name, @Nullable String server) {
+        placeAgain(name, server, Overrides.NONE);
+    }
+
+    /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
+    Purge.Reply purge(Purge request, String callId) {
+        String name = request.connector();
+        return whenSettled(name, () -> {
+            Layout running = writer.committed().requireDeployed(name).layout();
+            Definition present = writer.definition(running.id());
+            // A repeat, after a lost answer, must not drop what has come since.
+            if (present == null || !callId.equals(present.overrides().purge())) {
+                requirePurgeable(running, request);
+                var _ = rollouts.glance(name, running);
+                placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
+            }
+            long dropped = Objects.requireNonNull(
+                            writer.committed().requireDeployed(name).layout().lineage())
+                    .dropped();
+            LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
+            return new Purge.Reply(name, request.buffer(), dropped);
+        });
+    }
+
+    private static void requirePurgeable(Layout running, Purge request) {
+        String buffer = request.buffer();
+        List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
+        if (!buffers.contains(buffer)) {
+            throw new ClusterException(
+                    ClusterException.Kind.NOT_FOUND,
+                    request.connector() + " has no buffer '" + buffer + "'"
+                            + NearNames.suggest(buffer, buffers.stream()));
+        }
+        if (running.tokenBuffers().contains(buffer)
+                && !Objects.requireNonNull(running.lineage()).stranded().contains(buffer)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "buffer " + buffer + " holds only the connector's own tokens, without which it would stop");
+        }
+    }
+
+    private void placeAgain(String name, @Nullable String server, Overrides overrides) {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition definition = writer.definition(running.id());
         if (definition == null) {
-            throw Rollout.cannotMove(
-                    name, Waiting.unavailable("its definition was lost when the catalog was recovered"));
+            ClusterException lost = Waiting.unavailable("its definition was lost when the catalog was recovered");
+            throw overrides.purge() == null ? Rollout.cannotMove(name, lost) : Rollout.cannotStop(name, lost);
         }
         var recipe = new Recipe(
                 name,
@@ -194,7 +271,8 @@ final class Deployer {
                 definition.placement(),
                 definition.plan().settings(),
                 running.digest(),
-                geography.remoteSites());
+                geography.remoteSites(),
+                overrides);
         writer.update(edit -> edit.put(new Deployment(
                 name,
                 Stage.FREEZING,

@@ -7,9 +7,11 @@ import dev.tidelock.compiler.Succession.Match;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -39,7 +41,11 @@ final class Fates {
     private final Function<Holder, List<Stock>> stocks;
     private final Pasts pasts;
 
-    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past) {
+    /** See {@link dev.tidelock.cluster.catalog.Overrides#heirs}. */
+    private final Map<String, String> chosenHeirs;
+
+    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Map<String, String> chosenHeirs) {
+        this.chosenHeirs = chosenHeirs;
         this.succession = succession;
         this.stocks = stocks;
         this.pasts = new Pasts(succession, past, stocks);
@@ -64,9 +70,11 @@ final class Fates {
             }
         });
         succession.steeredBy(turnedBack).stream()
-                .filter(holder -> !holder.register() && withItems.contains(holder))
-                .forEach(holder -> losses.add(holds(holder) + ", and a ring of tokens that steers "
-                        + (contents(holder) == 1 ? "it" : "them") + " would start afresh"));
+                .filter(holder -> !holder.register() && withItems.contains(holder) && !isKept(holder))
+                .forEach(holder -> object(
+                        holder,
+                        "a ring of tokens that steers " + (contents(holder) == 1 ? "it" : "them")
+                                + " would start afresh"));
         lineage = pasts.next(
                 carried.stream()
                         .filter(match -> withItems.contains(match.before()))
@@ -101,19 +109,25 @@ final class Fates {
         return false;
     }
 
-    private void carry(Match match, boolean reseeded) {
+    private void carry(Match paired, boolean reseeded) {
+        Holder before = paired.before();
+        Match match = withChosenHeir(paired);
         Holder heir = match.heir();
-        String holds = holds(match.before());
+        String holds = holds(before);
         String objection = pasts.objection(match);
-        if (heir == null) {
-            losses.add(holds + ", and " + match.remark());
+        Optional<String> renamed = chosenHeir(before).filter(name -> !before.isNamed(name));
+        if (renamed.isPresent() && (heir == null || !heir.isNamed(renamed.get()))) {
+            losses.add(holds + ", and the new connector has no " + renamed.get() + " that is free for them");
+        } else if (heir == null) {
+            losses.add("%s, and %s [--keep '%s=NEW' or --drop '%<s']".formatted(holds, match.remark(), before.name()));
         } else if (!fits(match)) {
-            losses.add(holds + ", more than its new capacity");
-        } else if (objection != null) {
-            losses.add(holds + ", and " + objection);
-        } else if (reseeded) {
-            losses.add(holds + ", and would start with " + Inheritance.items(heir.initial()) + " in place of "
-                    + match.before().initial());
+            losses.add("%s, more than its new capacity [--drop '%s']".formatted(holds, before.name()));
+        } else if (objection != null && !isKept(before)) {
+            object(before, objection);
+        } else if (reseeded && !isKept(before)) {
+            object(
+                    before,
+                    "would start with " + Inheritance.items(heir.initial()) + " in place of " + before.initial());
         } else {
             boolean stays = heir.name().equals(match.before().name());
             String verb = (stays ? "stay" : "move") + (contents(match.before()) == 1 ? "s" : "");
@@ -121,6 +135,35 @@ final class Fates {
             kept.add(match);
             carried.add(match);
         }
+    }
+
+    private Match withChosenHeir(Match match) {
+        Holder before = match.before();
+        return chosenHeir(before)
+                .filter(name -> match.heir() == null || !before.isNamed(name))
+                .flatMap(name -> succession.vacant(before.kind(), name))
+                .filter(heir -> kept.stream().noneMatch(other -> heir.equals(other.heir())))
+                .map(match::withHeir)
+                .orElse(match);
+    }
+
+    private Optional<String> chosenHeir(Holder holder) {
+        return chosenHeirs.entrySet().stream()
+                .filter(entry -> holder.isNamed(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
+    private boolean isKept(Holder holder) {
+        return chosenHeir(holder).isPresent();
+    }
+
+    private void object(Holder holder, String objection) {
+        losses.add(holds(holder) + ", and " + objection + flags(holder));
+    }
+
+    private static String flags(Holder holder) {
+        return " [--keep '%s' or --drop '%<s']".formatted(holder.name());
     }
 
     /** Tokens that come back would be too many. That does not matter where none are to be left. */
@@ -131,10 +174,17 @@ final class Fates {
                 && (succession.addsTokensAmongItems()
                         || succession.matches().stream()
                                 .anyMatch(match -> line.contains(match.before()) && getsTokens(match)));
+        List<Holder> undecided = withItems.stream()
+                .filter(holder -> !isKept(holder))
+                .sorted(Comparator.comparing(Holder::name))
+                .toList();
         for (Match lender : lenders) {
-            if (getsTokens(lender) ? !withItems.isEmpty() : amongTokens) {
+            Optional<Holder> suspect = undecided.stream()
+                    .filter(holder -> getsTokens(lender) || (amongTokens && line.contains(holder)))
+                    .findFirst();
+            if (suspect.isPresent()) {
                 losses.add(name(lender.before()) + (lender.heir() == null ? " would go" : " would start afresh")
-                        + ", while held items may have its tokens");
+                        + ", while held items may have its tokens" + flags(suspect.get()));
             }
         }
     }

@@ -2,12 +2,17 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
+import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.shard.Orders.Consignment;
 import dev.tidelock.compiler.Succession;
 import dev.tidelock.compiler.Succession.Holder;
@@ -16,6 +21,7 @@ import dev.tidelock.compiler.Succession.Slot;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +36,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where everything that one deployment holds goes in the next, and what would be lost on the way. */
@@ -37,8 +44,57 @@ public final class Inheritance {
     /** The outcomes of a port that is gone are kept in one record, and share no values with other ports. */
     private static final long MAX_BYTES_OF_GONE_PORTS = 64L << 20;
 
-    /** A stock, and the shard that has it. */
-    public record Found(int shard, Stock stock) {
+    /**
+     * A stock, and the shard that has it.
+     *
+     * @param uncrossed those of a split buffer's items that only its writing half has. They are the last of the stock.
+     */
+    public record Found(int shard, Stock stock, @Nullable Found uncrossed) {
+        public Found(int shard, Stock stock) {
+            this(shard, stock, null);
+        }
+
+        /** Makes one stock of the two halves of each split buffer. */
+        static List<Found> joinHalves(List<Found> all) {
+            Map<String, Found> writers = Maps.uniqueIndex(
+                    Iterables.filter(all, found -> found.stock.kind() == End.Kind.PUSH), found -> found.stock.name());
+            return all.stream()
+                    .filter(found -> found.stock.kind() != End.Kind.PUSH)
+                    .map(found ->
+                            found.stock.kind() == End.Kind.POP ? found.with(writers.get(found.stock.name())) : found)
+                    .toList();
+        }
+
+        private Found with(@Nullable Found writer) {
+            if (writer == null) {
+                return this;
+            }
+            Stock rest = writer.stock.beyond(stock);
+            var whole = new Stock(
+                    stock.kind(),
+                    stock.name(),
+                    stock.items() + rest.items(),
+                    stock.bytes() + rest.bytes(),
+                    stock.front(),
+                    stock.items() > 0 ? stock.figure() : rest.front() == writer.stock.front() && writer.stock.figure());
+            return new Found(shard, whole, new Found(writer.shard, rest));
+        }
+
+        /** What each shard has to send, oldest first. */
+        private Stream<Found> halves() {
+            if (uncrossed == null) {
+                return Stream.of(this);
+            }
+            Stock rest = uncrossed.stock;
+            var crossed = new Stock(
+                    stock.kind(),
+                    stock.name(),
+                    stock.items() - rest.items(),
+                    stock.bytes() - rest.bytes(),
+                    stock.front());
+            return Stream.of(new Found(shard, crossed), uncrossed);
+        }
+
         public static List<Stock> stocks(List<Found> found) {
             return found.stream().map(Found::stock).toList();
         }
@@ -65,6 +121,7 @@ public final class Inheritance {
     private final List<Found> closed = new ArrayList<>();
     private Lineage lineage = Lineage.NONE;
     private @Nullable Lineage present;
+    private long dropped;
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
@@ -72,10 +129,14 @@ public final class Inheritance {
         if (before != null) {
             bequeath(
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    requireNonNull(layout.lineage()));
+                    requireNonNull(layout.lineage()),
+                    after.overrides());
+        } else {
+            drop(after.overrides().drop());
         }
         undelivered(Found.stocks(List.copyOf(unassigned.values())), layout)
-                .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost"));
+                .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost [--drop '"
+                        + stock.name() + "']"));
         bequeathPorts(layout, after);
     }
 
@@ -128,14 +189,14 @@ public final class Inheritance {
         return destinations;
     }
 
-    /** In words, what goes back to the tokens with which the new connector starts. */
+    /** In words, what is dropped, or goes back to the tokens with which the new connector starts. */
     List<String> restarts() {
         return restarts;
     }
 
     /** For {@link Layout#lineage} of the new deployment. */
     Lineage lineage() {
-        return lineage;
+        return lineage.withDropped(dropped);
     }
 
     /** The old deployment's layout if the change is refused, with what has been learnt of its items. They must be frozen. */
@@ -179,8 +240,16 @@ public final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession, Lineage past) {
-        Fates fates = new Fates(succession, this::stocks, past);
+    private void bequeath(Succession succession, Lineage past, Overrides overrides) {
+        overrides.heirs().keySet().forEach(name -> holder(succession, name));
+        for (String name : overrides.drop()) {
+            // The rules judge fifos in a row as one, but a purge is of the very buffer that it names.
+            drop(
+                    overrides.purge() == null
+                            ? Lists.transform(holder(succession, name).slots(), Slot::name)
+                            : List.of(name));
+        }
+        Fates fates = new Fates(succession, this::stocks, past, overrides.heirs());
         losses.addAll(fates.losses);
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
@@ -193,8 +262,40 @@ public final class Inheritance {
         slices.forEach(this::fill);
     }
 
+    @CanIgnoreReturnValue
+    private static Holder holder(Succession succession, String name) {
+        List<Holder> holders = Lists.transform(succession.matches(), Match::before);
+        return holders.stream()
+                .filter(holder -> holder.isNamed(name))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException(
+                        ClusterException.Kind.BAD_REQUEST,
+                        "the running connector has no buffer or cell '" + name + "'"
+                                + NearNames.suggest(name, holders.stream().map(Holder::name))));
+    }
+
+    /** Such a buffer counts as empty, and such a cell starts afresh. Their items go with the old part. */
+    private void drop(List<String> names) {
+        for (Found found : List.copyOf(unassigned.values())) {
+            Stock stock = found.stock();
+            if (stock.kind().port() || stock.items() == 0 || !names.contains(stock.name())) {
+                continue;
+            }
+            dropped += stock.items();
+            restarts.add(holds(stock) + ", which will be dropped");
+            if (stock.kind() == End.Kind.CELL) {
+                unassigned.remove(name(stock));
+            } else {
+                unassigned.put(
+                        name(stock),
+                        new Found(found.shard(), new Stock(stock.kind(), stock.name(), 0, 0, stock.end())));
+            }
+        }
+    }
+
     /** Packs the items towards the reader, as the buffers' own moves would. */
-    private void hand(List<Found> sources, Holder heir) {
+    private void hand(List<Found> held, Holder heir) {
+        List<Found> sources = held.stream().flatMap(Found::halves).toList();
         if (heir.kind() == End.Kind.CELL) {
             Target target = target(End.Kind.CELL, heir.slots().getFirst().name());
             sources.forEach(found -> send(target.shard(), 0, found, Move.whole(found.stock(), target.end())));
@@ -235,9 +336,10 @@ public final class Inheritance {
                     && slice.from().shard() != filling.get(index - 1).from().shard()) {
                 leg++;
             }
-            String from = slice.from().stock().name();
+            Stock from = slice.from().stock();
+            long skip = slice.skip() + (from.kind() == End.Kind.PUSH ? from.front() : 0);
             Move move = new Move(
-                    End.Kind.POP, from, target.end(), slice.skip(), slice.count(), index == 0 ? total : Move.LATER);
+                    from.kind(), from.name(), target.end(), skip, slice.count(), index == 0 ? total : Move.LATER);
             send(target.shard(), leg, slice.from(), move);
         }
     }

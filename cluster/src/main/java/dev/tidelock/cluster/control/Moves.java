@@ -211,13 +211,13 @@ final class Moves {
         }
     }
 
-    /** Changes a layout that no rollout is working on. */
+    /** A rollout that is still copying the backlog then does its last stage again. */
     private void change(String name, UnaryOperator<Layout> change) {
         writer.update(edit -> {
             Deployment deployment = edit.base().requireDeployed(name);
             Layout next = change.apply(deployment.layout());
-            if (deployment.stage().settled() && !next.equals(deployment.layout())) {
-                edit.put(new Deployment(name, deployment.stage(), next, null));
+            if (!next.equals(deployment.layout())) {
+                edit.put(deployment.withLayout(next));
             }
         });
     }

@@ -22,12 +22,11 @@ import org.jspecify.annotations.Nullable;
  * connector, and so would let two changes do what it refuses to one.
  */
 final class Pasts {
-    private static final String REPLACE = "put another value in its place, and try again";
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
     private final Lineage lineage;
-    private final Set<Holder> totals;
+
     private final Set<Holder> cameOtherwise;
     private final Set<Holder> metFewer;
     private final Set<Holder> wentElsewhere;
@@ -37,7 +36,7 @@ final class Pasts {
         this.succession = succession;
         this.stocks = stocks;
         this.lineage = lineage;
-        totals = succession.totals();
+
         cameOtherwise = whereabouts(lineage.cameOtherwise());
         metFewer = whereabouts(lineage.metFewer());
         wentElsewhere = whereabouts(lineage.wentElsewhere());
@@ -47,12 +46,7 @@ final class Pasts {
     /** Like {@link Match#objection}, for the items of earlier connectors too. */
     @Nullable
     String objection(Match match) {
-        if (match.objection() != null && !match.sameWayIn() && !match.sameWayOut() && !match.sameTotal()) {
-            return match.objection()
-                    + wayOn(
-                            match.before(),
-                            "change the way to it first, put another value in its place, and then change the way from it");
-        }
+
         boolean slips = match.easierWayOut() && metFewer.contains(match.before());
         if (match.objection() != null || (match.sameWayOut() && !slips)) {
             return match.objection();
@@ -60,30 +54,16 @@ final class Pasts {
         boolean came = cameOtherwise.contains(match.before()) || slips;
         boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
         if (match.sameTotal() && match.newPort() && (came || !match.sameWayIn()) && mayContainItems(match.before())) {
-            return "would give a new port a total that may contain items from before a change of the way to it"
-                    + wayOn(match.before(), REPLACE);
+            return "would give a new port a total that may contain items from before a change of the way to it, so the port needs a total of its own";
         }
         // A port that left a total must not come back by another way, which would be an edit in two changes.
         if (match.sameTotal() && !(came && returns)) {
             return null;
         }
         if (came) {
-            return "the way from it changes, while it may hold items from before a change of the way to it"
-                    + wayOn(match.before(), REPLACE);
+            return "the way from it changes, while it may hold items from before a change of the way to it";
         }
-        return returns
-                ? "would serve a reader that may have had the same items before an earlier change"
-                        + wayOn(match.before(), REPLACE)
-                : null;
-    }
-
-    /** For what taking does not empty. */
-    private String wayOn(Holder holder, String forRegister) {
-        if (totals.contains(holder)) {
-            return ": a running total cannot be emptied, so give the new way a take port with a new name"
-                    + (mayContainItems(holder) ? ", and a total of its own" : "");
-        }
-        return holder.register() ? ": " + forRegister : "";
+        return returns ? "would serve a reader that may have had the same items before an earlier change" : null;
     }
 
     /** A list, a record or a text that grows from item to item may have them as they came. */

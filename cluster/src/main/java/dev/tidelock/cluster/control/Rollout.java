@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Pruning;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +49,7 @@ final class Rollout {
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
     private static final int CAUSES_SHOWN = 5;
 
-    /** What a frozen connector holds, and whether nothing is on its way between its parts. */
+    /** What a frozen connector holds, and whether its parts agree on that. */
     record Frozen(List<Found> stocks, boolean drained) {}
 
     private final String name;
@@ -60,6 +60,8 @@ final class Rollout {
     private long stamp;
     private @Nullable ClusterException refusal;
     private volatile boolean stranded;
+    private volatile boolean copying;
+    private volatile boolean copyGivenUp;
     private volatile String hindrance = "its shards have not answered yet";
 
     Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders, Room room) {
@@ -82,6 +84,16 @@ final class Rollout {
     /** Whether it is a change that can be neither finished nor called off. */
     boolean isStranded() {
         return stranded;
+    }
+
+    /** Whether the connector runs as it was asked to, and only its backlog is still being copied. */
+    boolean isCopying() {
+        return copying;
+    }
+
+    /** The items are about to be dropped. */
+    void giveUpCopy() {
+        copyGivenUp = true;
     }
 
     /** Returns how many items were dropped, or throws why the connector was left as it was. */
@@ -133,6 +145,9 @@ final class Rollout {
             // A forced undeploy may have changed the stage meanwhile.
             if (edit.base().deployments().stamp(name) == stamp) {
                 edit.put(next);
+                if (next.keepsNothing()) {
+                    Pruning.review(edit);
+                }
                 if (redefined != null) {
                     edit.put(next.layout().id(), redefined);
                 }
@@ -158,6 +173,10 @@ final class Rollout {
                 order(layout, Orders.REMOVE);
                 yield new Deployment(name, Stage.ABANDONING, other == null ? layout : other, null).at(Stage.STOPPED);
             }
+            case FORGETTING -> {
+                order(layout, Orders.REMOVE);
+                yield deployment.forgotten();
+            }
             case THAWING -> {
                 order(layout, Orders.THAW);
                 yield deployment.at(Stage.RUNNING);
@@ -179,7 +198,7 @@ final class Rollout {
             case STAYING -> relocation(deployment).stay();
             case SETTLING -> {
                 refusal = null;
-                yield relocation(deployment).settle();
+                yield relocation(deployment).settle(to -> awaitChunks(layout, List.of(to)));
             }
             case RUNNING, STOPPED -> deployment;
         };
@@ -207,6 +226,7 @@ final class Rollout {
         }
         order(layout, Orders.THAW);
         if (before != null) {
+            awaitChunks(layout, layout.shards());
             order(before, Orders.REMOVE);
         }
         return deployment.at(Stage.RUNNING);
@@ -251,6 +271,27 @@ final class Rollout {
             LOG.warn("Calling off the move of {}: {}", name, hindrance);
             refusal = cannotMove(name, e);
             return deployment.moving(Stage.STAYING, deployment.layout());
+        }
+    }
+
+    /**
+     * New parts run as soon as they list their chunks, which their copies then fetch. The old parts may go only when this
+     * returns, since theirs may be the only files until then.
+     */
+    private void awaitChunks(Layout layout, List<Integer> shards) {
+        while (!copyGivenUp) {
+            int lacking = calls
+                    .all(
+                            shards,
+                            shard -> leaders.call(shard, Orders.AWAIT_CHUNKS, target(layout, shard), ORDER_PATIENCE))
+                    .stream()
+                    .mapToInt(Integer::intValue)
+                    .sum();
+            if (lacking == 0) {
+                return;
+            }
+            copying = true;
+            hindrance = "it runs, and about " + lacking + " MiB of its backlog have yet to be copied";
         }
     }
 
@@ -325,10 +366,9 @@ final class Rollout {
     /** What the buffers and cells of a connector that has not drained hold, and what is on its way to them. */
     List<Stock> remains(Layout layout) {
         List<ByteString> decisions = decisions(layout);
-        Supplier<List<Stock>> count = () -> order(layout, Orders.REMAINS, decisions).stream()
+        return Remains.total(order(layout, Orders.REMAINS, decisions).stream()
                 .flatMap(stocks -> stocks.all().stream())
-                .toList();
-        return Remains.total(count.get(), count.get());
+                .toList());
     }
 
     private List<ByteString> decisions(Layout layout) {
@@ -377,15 +417,16 @@ final class Rollout {
     }
 
     private static List<Found> gather(Calls calls, List<Integer> shards, IntFunction<Exports.Stocks> ask) {
-        return calls
-                .all(
-                        shards,
-                        shard -> ask.apply(shard).all().stream()
-                                .map(stock -> new Found(shard, stock))
-                                .toList())
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+        return Found.joinHalves(
+                calls
+                        .all(
+                                shards,
+                                shard -> ask.apply(shard).all().stream()
+                                        .map(stock -> new Found(shard, stock))
+                                        .toList())
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     private static Set<String> savingPorts(Definition definition) {
@@ -475,7 +516,7 @@ final class Rollout {
         return refuse(
                 "the change to " + name + " would drop or misplace acknowledged items",
                 inheritance.losses(),
-                "take them first");
+                "take them first, or deploy with those flags");
     }
 
     private void requireRoom(Inheritance inheritance, Layout before) {
@@ -523,6 +564,17 @@ final class Rollout {
                 .toList();
         if (!full.isEmpty()) {
             throw refuse(name + " has undelivered items", full, "take them first, or drop them with --force");
+        }
+    }
+
+    static void requireDone(String name, List<Found> stocks) {
+        List<String> keeping = Found.stocks(stocks).stream()
+                .filter(stock -> stock.kind().port() && stock.items() > 0)
+                .map(stock -> "port " + stock.name() + " keeps " + Inheritance.items(stock.items()))
+                .toList();
+        if (!keeping.isEmpty()) {
+            throw refuse(
+                    name + " has taken items for which no client has said done", keeping, "drop them with --force");
         }
     }
 

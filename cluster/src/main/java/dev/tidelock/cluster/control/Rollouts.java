@@ -53,6 +53,19 @@ final class Rollouts {
         }
     }
 
+    /** For a forced undeploy, which would be refused if a shard did not answer. */
+    void giveUpCopy(String name) {
+        Running running = latest.get(name);
+        Deployment row = writer.committed().deployed(name);
+        if (row != null
+                && running != null
+                && !running.result().isDone()
+                && running.rollout().isCopying()) {
+            var _ = glance(name, row.layout());
+            running.rollout().giveUpCopy();
+        }
+    }
+
     boolean isStranded(String name) {
         Running running = latest.get(name);
         return running != null
@@ -60,14 +73,24 @@ final class Rollouts {
                 && running.rollout().isStranded();
     }
 
-    /** Waits until the connector is settled. Returns how many items that dropped, or throws why it was refused. */
+    /**
+     * Waits until the connector is settled, or has long been {@linkplain Rollout#isCopying copying}. Returns how many items that
+     * dropped, or throws why it was refused.
+     */
     long finish(String name) {
+        return await(name, true);
+    }
+
+    private long await(String name, boolean mayBeCopying) {
         resume(name);
         Running running = latest.get(name);
         if (running == null) {
             return 0;
         }
         if (!Waiting.done(running.result(), PATIENCE)) {
+            if (mayBeCopying && running.rollout().isCopying()) {
+                return 0;
+            }
             Deployment row = writer.committed().deployments().get(name);
             String work = row != null && Conversion.isDue(row)
                     ? "the conversion of " + name + " from an earlier release's format"
@@ -82,7 +105,7 @@ final class Rollouts {
     /** Waits for a rollout that an earlier request began, whose refusal is not this caller's. */
     void settle(String name) {
         try {
-            finish(name);
+            await(name, false);
         } catch (ClusterException e) {
             if (e.kind() != ClusterException.Kind.REFUSED) {
                 throw e;

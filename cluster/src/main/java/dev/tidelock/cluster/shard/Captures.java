@@ -3,6 +3,8 @@ package dev.tidelock.cluster.shard;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -95,12 +97,17 @@ public final class Captures {
         }
         StateMachine.Snapshot state = Waiting.result(hold.release());
         Copy copy = led(order.shard());
+        List<HashCode> backlog = List.copyOf(state.chunks());
+        Runnable unpin = backlog.isEmpty() ? () -> {} : copy.chunks().pin(backlog);
         var stream = new ChunkStream();
         streams.put(key, stream);
         var _ = calls.background(() -> {
             try {
-                stream.write(state instanceof ShardMachine.Captured shard ? shard.state()::writeTo : state);
+                stream.write(
+                        state instanceof ShardMachine.Captured shard ? shard.state()::writeTo : state,
+                        Lists.transform(backlog, HashCode::toString));
             } finally {
+                unpin.run();
                 // The last read may be repeated, which needs the stream and not the state.
                 CompletableFuture.delayedExecutor(ChunkStream.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .execute(() -> streams.remove(key));

@@ -1,10 +1,12 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Monitor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.StateMachine;
 import java.io.ByteArrayOutputStream;
@@ -24,19 +26,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands one captured state to a backup in chunks that are named by their content. One thread writes the state, and is never
  * more than a batch ahead of the reader. A chunk ends wherever the state flushes, so what has not changed gives the same ones.
+ * The last batches name the chunks of its backlog, which are files already.
  */
 final class ChunkStream {
     /** A capture keeps items in memory that have been taken since, so it ends if its reader is away for this long. */
     static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_NAMES = 1024;
 
     private record Chunk(String name, ByteString content) {}
+
+    private record Batch(List<Chunk> chunks, List<String> backlog) {
+        static final Batch END = new Batch(List.of(), List.of());
+    }
 
     private final Monitor monitor = new Monitor();
 
     // Guarded by the monitor.
-    private List<Chunk> batch = List.of();
+    private Batch batch = Batch.END;
+    private Deadline readerGone = Deadline.after(PATIENCE);
     private long offered = -1;
     private long asked;
     private @Nullable String failure;
@@ -45,44 +54,48 @@ final class ChunkStream {
     private final Monitor.Guard hasAnswer = monitor.newGuard(() -> asked == offered || failure != null);
 
     /** Returns when all has been read, or the reader has gone. */
-    void write(StateMachine.Snapshot state) {
+    void write(StateMachine.Snapshot state, List<String> backlog) {
         try {
             var out = new Chunker();
             state.writeTo(out);
             out.flush();
             out.offerBatch();
-            offer(List.of());
+            for (List<String> names : Lists.partition(backlog, BATCH_NAMES)) {
+                offer(new Batch(List.of(), names));
+            }
+            offer(Batch.END);
         } catch (IOException | UncheckedIOException e) {
             abandon(String.valueOf(e.getMessage()));
         }
     }
 
     Backup.Batch read(long number, Set<String> wanted) {
-        List<Chunk> chunks = await(number);
+        Batch read = await(number);
         Map<String, String> contents = new HashMap<>();
-        for (Chunk chunk : chunks) {
+        for (Chunk chunk : read.chunks()) {
             if (wanted.contains(chunk.name())) {
                 contents.put(
                         chunk.name(),
                         Base64.getEncoder().encodeToString(chunk.content().toByteArray()));
             }
         }
-        return new Backup.Batch(chunks.stream().map(Chunk::name).toList(), contents);
+        return new Backup.Batch(read.chunks().stream().map(Chunk::name).toList(), contents, read.backlog());
     }
 
     void abandon(String reason) {
         monitor.enter();
         try {
             failure = reason;
-            batch = List.of();
+            batch = Batch.END;
         } finally {
             monitor.leave();
         }
     }
 
-    private List<Chunk> await(long number) {
+    private Batch await(long number) {
         monitor.enter();
         try {
+            readerGone = Deadline.after(PATIENCE);
             if (number == offered + 1) {
                 asked = number;
             }
@@ -100,10 +113,14 @@ final class ChunkStream {
         }
     }
 
-    private void offer(List<Chunk> next) throws IOException {
+    private void offer(Batch next) throws IOException {
         monitor.enter();
         try {
-            if (!monitor.waitFor(hasDemand, PATIENCE) || failure != null) {
+            boolean demanded;
+            do {
+                demanded = monitor.waitFor(hasDemand, readerGone.left());
+            } while (!demanded && !readerGone.passed());
+            if (!demanded || failure != null) {
                 throw new IOException("its reader has stayed away");
             }
             batch = next;
@@ -152,7 +169,7 @@ final class ChunkStream {
 
         void offerBatch() throws IOException {
             if (!gathered.isEmpty()) {
-                offer(List.copyOf(gathered));
+                offer(new Batch(List.copyOf(gathered), List.of()));
                 gathered.clear();
                 gatheredBytes = 0;
             }

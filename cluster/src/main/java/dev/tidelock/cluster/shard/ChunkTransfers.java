@@ -53,7 +53,6 @@ public final class ChunkTransfers implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private static final Method<Listing, Listing> MISSING = new Method<>("missing", Listing.class, Listing.class);
-    private static final Method<Integer, Integer> LACKING = new Method<>("lacking", Integer.class, Integer.class);
 
     private static final Method<Integer, Boolean> BEHIND = new Method<>("behind", Integer.class, Boolean.class);
 
@@ -65,7 +64,7 @@ public final class ChunkTransfers implements AutoCloseable {
     record Sources(ListMultimap<HashCode, String> servers, boolean allAnswered) {}
 
     private final Calls calls;
-    private final LeaderCalls leaderCalls;
+
     private final CatalogView view;
     private final Copies copies;
     private final Service reads;
@@ -73,17 +72,16 @@ public final class ChunkTransfers implements AutoCloseable {
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
     private final Map<String, Semaphore> windows = new ConcurrentHashMap<>();
 
-    ChunkTransfers(Transport transport, CatalogView view, Leaders leaders, Copies copies) {
+    ChunkTransfers(Transport transport, CatalogView view, Copies copies) {
         this.view = view;
         this.copies = copies;
         calls = new Calls(transport, Channels.CHUNKS);
-        leaderCalls = new LeaderCalls(calls, leaders);
+
         var service = new ChunkService(copies);
         reads = calls.serve("read", (_, request) -> service.read(request));
         stores = calls.serve("store", (_, request) -> service.store(request));
         calls.serve(BEHIND, shard -> copies.require(shard).repair().isBehind());
         calls.serve(MISSING, service::missing);
-        calls.serve(LACKING, this::countLacking);
     }
 
     /** A chunk's content, checked against its hash. The shard's own servers are asked first. */
@@ -113,21 +111,19 @@ public final class ChunkTransfers implements AutoCloseable {
         return missing;
     }
 
-    /** How many of the chunks in the leader's committed state a majority of the shard's copies has yet to save. */
-    public int lacking(int shard) {
-        return leaderCalls.call(shard, LACKING, shard, PATIENCE);
-    }
-
-    private int countLacking(int shard) {
+    /** Those of these that a majority of the shard's copies has yet to save. Only its leader knows who they are, and may ask. */
+    List<HashCode> lacking(int shard, Collection<HashCode> listed) {
         var _ = copies.requireHost(shard);
         Copy copy = copies.require(shard);
-        Set<HashCode> listed = copy.machine().chunks();
+        if (listed.isEmpty()) {
+            return List.of();
+        }
         List<String> members = copy.group().status().members();
         Map<String, List<HashCode>> answers = calls.answers(members, server -> missing(server, shard, listed));
         Multiset<HashCode> missed = HashMultiset.create(Iterables.concat(answers.values()));
-        return (int) listed.stream()
+        return listed.stream()
                 .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
-                .count();
+                .toList();
     }
 
     /** Those of the servers whose copies may lack a chunk that another has. */

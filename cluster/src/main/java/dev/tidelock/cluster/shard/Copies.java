@@ -73,7 +73,8 @@ public final class Copies {
         fitness = new Fitness(folder);
         this.folder = folder;
         space = new DiskSpace(folder, this);
-        transfers = new ChunkTransfers(transport, view, leaders, this);
+
+        transfers = new ChunkTransfers(transport, view, this);
         this.context = new Copy.Context(
                 transport.loop(),
                 folder.directory(),

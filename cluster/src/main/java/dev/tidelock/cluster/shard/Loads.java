@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
@@ -12,6 +13,8 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -30,15 +33,22 @@ public final class Loads {
     /** Names a shard, and a stage of a restore. */
     public record Check(int shard, long stamp) {}
 
-    /** Whether the shard has its whole state of that stage. */
+    /** Whether the shard has its whole state of that stage, and the chunks that it lists. */
     public static final Method<Check, Boolean> CHECK = new Method<>("restore-check", Check.class, Boolean.class);
 
+    public static final Method<Restore.Gaps, Restore.Lacking> GAPS =
+            new Method<>("restore-gaps", Restore.Gaps.class, Restore.Lacking.class);
+
+    private static final int GAPS_PER_CALL = 1024;
+
+    private final String self;
     private final Copies copies;
     private final CatalogView view;
     private final Supplier<Future<?>> refresh;
 
     /** {@code refresh} brings the view up to date. */
-    public Loads(Copies copies, CatalogView view, Supplier<Future<?>> refresh) {
+    public Loads(String self, Copies copies, CatalogView view, Supplier<Future<?>> refresh) {
+        this.self = self;
         this.copies = copies;
         this.view = view;
         this.refresh = refresh;
@@ -46,12 +56,20 @@ public final class Loads {
 
     public void serve(Calls calls) {
         calls.serve(LOAD, this::load);
-        calls.serve(CHECK, check -> machineOf(led(check.shard())).loadedStamp() == check.stamp());
+        calls.serve(
+                CHECK,
+                check -> machineOf(led(check.shard())).loadedStamp() == check.stamp()
+                        && gaps(check.shard()).whole());
+        calls.serve(GAPS, request -> gaps(request.shard()));
     }
 
     public static ByteString contentOf(Restore.Piece piece) {
+        return UnsafeByteOperations.unsafeWrap(decode(piece.content()));
+    }
+
+    public static byte[] decode(String content) {
         try {
-            return UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(piece.content()));
+            return Base64.getDecoder().decode(content);
         } catch (IllegalArgumentException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, "a piece's content must be in base64");
         }
@@ -72,6 +90,19 @@ public final class Loads {
                     ClusterException.Kind.REFUSED, "shard " + request.shard() + " was not restored: " + objection);
         }
         return true;
+    }
+
+    private Restore.Lacking gaps(int shard) {
+        Copy copy = led(shard);
+        Set<HashCode> listed = copy.machine().chunks();
+        List<String> missing = copy.chunks().missing(listed).stream()
+                .limit(GAPS_PER_CALL)
+                .map(HashCode::toString)
+                .toList();
+        return new Restore.Lacking(
+                self,
+                missing,
+                missing.isEmpty() && copies.transfers().lacking(shard, listed).isEmpty());
     }
 
     private Copy led(int shard) {

@@ -1,16 +1,20 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -99,7 +103,14 @@ public final class Orders {
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
+    /** Answers within a few seconds how many of a part's chunks a majority of the shard's copies has yet to save. */
+    public static final Method<Target, Integer> AWAIT_CHUNKS =
+            new Method<>("await-chunks", Target.class, Integer.class);
+
     public static final Method<SaveAt, Boolean> SAVE_AT = new Method<>("saveAt", SaveAt.class, Boolean.class);
+
+    private static final Duration CHUNKS_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration CHUNKS_POLL = Duration.ofMillis(200);
 
     private final Copies copies;
 
@@ -114,6 +125,7 @@ public final class Orders {
         new Exports(copies).serve(calls);
         calls.serve(INSTALL, this::install);
         calls.serve(LOOK, this::look);
+        calls.serve(AWAIT_CHUNKS, this::awaitChunks);
         calls.serve(PAUSE, this::pause);
         calls.serve(FREEZE, this::freeze);
         calls.serve(
@@ -183,6 +195,18 @@ public final class Orders {
             });
         }
         return new Exports.Stocks(stocks.get());
+    }
+
+    private int awaitChunks(Target target) {
+        Set<Chunk> listed = obey(target, (admin, done) -> admin.chunks(target.deployment(), done::complete));
+        // The list stays as it is, or a part that goes on sealing might always lack its newest.
+        List<HashCode> lacking = copies.transfers()
+                .lacking(target.shard(), listed.stream().map(Chunk::hash).toList());
+        for (Deadline deadline = Deadline.after(CHUNKS_PATIENCE); !lacking.isEmpty() && !deadline.passed(); ) {
+            Waiting.sleep(CHUNKS_POLL);
+            lacking = copies.transfers().lacking(target.shard(), lacking);
+        }
+        return lacking.size();
     }
 
     private Held look(Target target) {

@@ -64,6 +64,18 @@ class BalancerTest {
         assertThat(shardOf(world, "berthing-1")).isNotEqualTo(shard);
     }
 
+    @Test
+    void aNeighbourWhoseBacklogCostsMoreToCopyThanItsMoveSavesStays() {
+        World world = new World(1, 80, 300_000);
+        int shard = shardOf(world, world.hottest());
+        world.put("berthing-1", world.layout("berthing-1").moved(shardOf(world, "berthing-1"), shard));
+        world.shares.put("berthing-1", 0.01);
+        world.backlogs.put("berthing-1", 20L << 30);
+        world.run(30);
+
+        assertThat(shardOf(world, "berthing-1")).isEqualTo(shard);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void theBusiestMachineLosesHalfItsSpeedAndItsWorkLeaves(long seed) {

@@ -52,6 +52,6 @@ class EngineLimitTest {
     }
 
     private static Demand demand(double steps, double messages) {
-        return new Demand(new Traffic(steps, steps, steps, 2 * steps, messages, 0, 0, 0), 0, null);
+        return new Demand(new Traffic(steps, steps, steps, 2 * steps, messages, 0, 0, 0), 0, null, 0);
     }
 }

@@ -59,6 +59,7 @@ final class World {
     final Map<String, Double> shares = new LinkedHashMap<>();
     final Map<String, Double> speeds = new HashMap<>();
     final Map<String, String> clientSites = new HashMap<>();
+    final Map<String, Long> backlogs = new HashMap<>();
     final Set<String> silent = new HashSet<>();
     final List<Made> made = new ArrayList<>();
     Catalog catalog = Catalog.EMPTY;
@@ -277,7 +278,7 @@ final class World {
                                 part.shard(),
                                 traffic(deployment, part, swing),
                                 clientSites.get(deployment.name()),
-                                new BufferTotals(0, 0, 0, 0, 0)));
+                                new BufferTotals(0, backlogs.getOrDefault(deployment.name(), 0L), 0, 0, 0)));
             }
         });
         Map<String, Set<Integer>> led = catalog.dataShards().stream()

@@ -83,8 +83,9 @@ class FootprintTest {
     }
 
     @Test
-    void theRecordsOfUndeployedNamesCount() {
-        Layout retired = first.retired();
+    void theRecordsOfUndeployedNamesWithClientsCount() {
+        Layout retired = first.withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1)))
+                .retired();
         Catalog used = Catalogs.edited(
                 with(new Deployment("first", Stage.STOPPED, retired, null)),
                 edit -> IntStream.range(0, 5000)

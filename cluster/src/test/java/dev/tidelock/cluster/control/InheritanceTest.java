@@ -46,7 +46,8 @@ class InheritanceTest {
     @Test
     void aSubscriberThatTakesAnothersPositionDoesNotGetItsItems() {
         assertThat(Difference.ofItems(Bequest.of(feeds("a", "b"), feeds("c", "b"), FIRST).inheritance))
-                .containsExactly("! buffer " + FIRST + " holds 1 item, and is not in the new connector");
+                .containsExactly("! buffer " + FIRST + " holds 1 item, and is not in the new connector [--keep '"
+                        + FIRST + "=NEW' or --drop '" + FIRST + "']");
     }
 
     @Test
@@ -400,7 +401,7 @@ class InheritanceTest {
                             .inheritance
                             .losses())
                     .isNotEmpty()
-                    .allMatch(loss -> loss.contains("a take port with a new name"));
+                    .allMatch(loss -> loss.contains("the way from it") && loss.contains("--keep"));
             Bequest joined = edited.then(full, both);
             assertThat(joined.places()).isNotEmpty();
             Bequest left = joined.then(full, Bequest.define(text.formatted("board", 1, "sync(y, board)")));
@@ -484,7 +485,7 @@ class InheritanceTest {
                 Bequest.define(text.formatted(1, 1)), holding.apply("7"), Bequest.define(text.formatted(2, 1)));
         Definition last = Bequest.define(text.formatted(2, 3));
 
-        assertRefused(first.then(holding.apply("7"), last), "put another value");
+        assertRefused(first.then(holding.apply("7"), last), "from before a change of the way to it");
         assertThat(first.then(holding.apply("8"), last).places()).hasSize(2);
     }
 

@@ -48,6 +48,14 @@ abstract sealed class BufferHalf {
         return false;
     }
 
+    /** Whether it has items, and does not know that the other half numbers them alike. */
+    boolean isUnsettled() {
+        return false;
+    }
+
+    /** The part runs again. */
+    void resume() {}
+
     void changed() {
         report.schedule();
     }
@@ -130,6 +138,11 @@ abstract sealed class BufferHalf {
             return outOfStep;
         }
 
+        @Override
+        boolean isUnsettled() {
+            return end.store.items().size() > 0 && (!heard || outOfStep);
+        }
+
         /** Whether the reading half takes items now. */
         boolean isAwaited() {
             return heard && !paused;
@@ -201,6 +214,10 @@ abstract sealed class BufferHalf {
                 end.noteFreed(limit - before.limit());
             }
             paused = credit.getPaused();
+            if (credit.getSkipped()) {
+                sent = received;
+                addToWindow(-bytesInWindow);
+            }
             end.region.roomChanged();
             end.weigh();
             end.lane.refresh();
@@ -258,12 +275,20 @@ abstract sealed class BufferHalf {
         }
     }
 
-    /** Has the buffer's items, and grants its free places as credit. */
+    /**
+     * Has the buffer's items, and grants its free places as credit. It takes none while its part does not run, so a change can
+     * count both halves without waiting for the items to cross.
+     */
     static final class Reading extends BufferHalf {
 
         private final Chore reportAgain = new Chore(context.timers.afterMillis(100), report::schedule);
         private final Runnable rewind = this::rewind;
         private boolean rewinds;
+
+        /** It has turned items away since it last said so. */
+        private boolean skipped;
+
+        private boolean awaitsThaw;
 
         private Reading(BufferEnd end) {
             super(end, end.buffer.writerShard());
@@ -276,15 +301,18 @@ abstract sealed class BufferHalf {
 
         @Override
         void report() {
+            awaitsThaw = (awaitsThaw || skipped) && !end.region.part.isRunning();
             Messages.Credit.Builder credit = Messages.Credit.newBuilder()
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
                     .setLimit(end.placesLimit())
-                    .setPaused(end.refusesCrossing())
+                    .setPaused(end.refusesCrossing() || awaitsThaw)
+                    .setSkipped(skipped)
                     .setRewinds(rewinds)
                     .setOwnRecovery(context.host.recovery())
                     .setYourRecovery(peerRecovery());
             rewinds = false;
+            skipped = false;
             if (credit.getPaused() && end.storageLimit() != null && end.region.part.isAlive()) {
                 // The end may stay over its limit when the pause is over, and so hear of no change.
                 reportAgain.schedule();
@@ -302,6 +330,11 @@ abstract sealed class BufferHalf {
             }
             compared = true;
             notePeerRecovery(message.getOwnRecovery());
+            if (message.getItemsCount() > 0 && !end.region.part.isRunning()) {
+                skipped = true;
+                changed();
+                return;
+            }
             for (Messages.Item item : message.getItemsList()) {
                 if (index++ == end.store.items().end()) {
                     end.region.part.write(new Effect.Append(end.store.index(), Wire.value(item)));
@@ -311,6 +344,13 @@ abstract sealed class BufferHalf {
             end.lane.refresh();
             end.region.part.noteActivity();
             changed();
+        }
+
+        @Override
+        void resume() {
+            if (awaitsThaw) {
+                changed();
+            }
         }
 
         private void rewind() {

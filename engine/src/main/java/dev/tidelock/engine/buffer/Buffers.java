@@ -88,6 +88,15 @@ public final class Buffers {
         return halves.values().stream().anyMatch(BufferHalf::isOutOfStep);
     }
 
+    /** See {@link BufferHalf#isUnsettled}. */
+    public boolean areUnsettled() {
+        return halves.values().stream().anyMatch(BufferHalf::isUnsettled);
+    }
+
+    public void resume() {
+        halves.values().forEach(BufferHalf::resume);
+    }
+
     private BufferHalf half(String buffer) {
         return requireNonNull(halves.get(buffer));
     }

@@ -44,33 +44,27 @@ public final class Remains {
     }
 
     /**
-     * A stock for each buffer and cell, with the items that only a buffer's writing end has. Items may still cross, and
-     * the reading end has one before the writing end lets it go. So all parts are asked twice.
+     * A stock for each buffer and cell, with the items that only a buffer's writing end has.
      *
-     * @param earlier what {@link #of} gave for all parts
-     * @param later the same, asked for after that
+     * @param all what {@link #of} gave for all parts
      */
-    public static List<Stock> total(List<Stock> earlier, List<Stock> later) {
+    public static List<Stock> total(List<Stock> all) {
         Map<String, Stock> writers = new HashMap<>();
-        earlier.stream()
-                .filter(stock -> stock.kind() == End.Kind.PUSH)
-                .forEach(stock -> writers.put(stock.name(), stock));
+        all.stream().filter(stock -> stock.kind() == End.Kind.PUSH).forEach(stock -> writers.put(stock.name(), stock));
         List<Stock> total = new ArrayList<>();
-        for (Stock stock : later) {
+        for (Stock stock : all) {
             if (stock.kind() == End.Kind.CELL) {
                 total.add(stock);
             } else if (stock.kind() == End.Kind.POP) {
                 Stock writer = writers.remove(stock.name());
-                long coming = writer == null ? 0 : Math.min(writer.items(), end(writer) - end(stock));
-                total.add(buffer(stock, stock.items() + Math.max(0, coming)));
+                total.add(buffer(
+                        stock,
+                        stock.items()
+                                + (writer == null ? 0 : writer.beyond(stock).items())));
             }
         }
         writers.values().forEach(writer -> total.add(buffer(writer, writer.items())));
         return total;
-    }
-
-    private static long end(Stock stock) {
-        return stock.front() + stock.items();
     }
 
     private static Stock buffer(Stock half, long items) {

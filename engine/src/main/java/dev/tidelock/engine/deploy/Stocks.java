@@ -13,6 +13,7 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a part's ends hold, and describes it for the next deployment of the connector. */
@@ -33,11 +35,17 @@ public final class Stocks {
 
     public static List<Stock> count(PartStore part) {
         List<Stock> stocks = new ArrayList<>();
+        Set<String> split = part.part().buffers().stream()
+                .filter(buffer -> buffer.writerShard() != buffer.readerShard())
+                .map(Buffer::name)
+                .collect(Collectors.toSet());
         for (EndStore stored : part.ends()) {
             End end = stored.end();
             boolean counted = end.kind().port()
                     ? stored.remembersClients()
-                    : end.kind() != End.Kind.PUSH && part.stage() != Stage.DISCARDED;
+                    : part.stage() != Stage.DISCARDED
+                            && (end.kind() != End.Kind.PUSH
+                                    || (stored.items().size() > 0 && split.contains(end.name())));
             if (counted) {
                 stocks.add(new Stock(
                         end.kind(),
@@ -85,12 +93,18 @@ public final class Stocks {
                 return null;
             } else if (move.kind().port() && move.end() == Move.NO_END) {
                 run.add(portion == Portion.STOCK ? List.of() : List.of(orphan(stored, scratch)));
-            } else if (move.kind() != End.Kind.POP) {
+            } else if (move.kind().port() || move.kind() == End.Kind.CELL) {
                 run.add(describe(stored, move.end(), portion, part.timeNanos(), scratch));
-            } else if (move.skip() + move.count() > stored.items().size()) {
-                return null;
             } else {
-                run.add(items(stored.items(), move));
+                Items items = stored.items();
+                long first = move.skip()
+                        + (move.kind() == End.Kind.POP
+                                ? items.start()
+                                : -stored.credit().offset());
+                if (first < items.start() || first + move.count() > items.end()) {
+                    return null;
+                }
+                run.add(items(items, first, move));
             }
         }
         return new Packing(runs.values().stream().map(Iterables::concat).toList());
@@ -139,12 +153,13 @@ public final class Stocks {
 
     private static long front(EndStore stored) {
         Value content = stored.content();
-        return content == null ? stored.items().start() : content.fingerprint();
+        return content == null ? stored.items().start() + stored.credit().offset() : content.fingerprint();
     }
 
+    /** What a leader happens to have loaded must not decide a change, so a buffer with chunks is never known to begin with one. */
     private static boolean isFigure(EndStore stored) {
         Items items = stored.items();
-        Value first = items.loadedEnd() > items.start() ? items.at(items.start()) : stored.content();
+        Value first = items.size() > 0 && !items.hasChunks() ? items.at(items.start()) : stored.content();
         return first != null && first.isFigure();
     }
 
@@ -157,8 +172,7 @@ public final class Stocks {
                         .sum();
     }
 
-    private static Iterable<Effect> items(Items items, Move move) {
-        long first = items.start() + move.skip();
+    private static Iterable<Effect> items(Items items, long first, Move move) {
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()));

@@ -20,7 +20,6 @@ import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Buffer;
-import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a deployment's regions and ends from its stored state, and takes them through its stages. */
@@ -105,7 +103,7 @@ final class AssembledPart {
                         && store.prepared().isEmpty()
                         && store.pledges().isEmpty()
                         && store.commits().isEmpty()
-                        && !hasItemsOnTheirWay());
+                        && !buffers.areUnsettled());
     }
 
     void enter(Stage stage) {
@@ -128,6 +126,7 @@ final class AssembledPart {
             forEachClient(ClientLane::stop);
         } else if (live.isRunning()) {
             forEachClient(wasOpen ? ClientLane::endPause : ClientLane::start);
+            buffers.resume();
         }
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
@@ -220,17 +219,6 @@ final class AssembledPart {
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation.receive(neighbour, message);
         }
-    }
-
-    private boolean hasItemsOnTheirWay() {
-        Set<String> leaving = store.part().buffers().stream()
-                .filter(buffer -> buffer.writerShard() != buffer.readerShard())
-                .map(Buffer::name)
-                .collect(Collectors.toSet());
-        return store.ends().stream()
-                .anyMatch(end -> end.end().kind() == End.Kind.PUSH
-                        && end.items().size() > 0
-                        && leaving.contains(end.end().name()));
     }
 
     private void giveUpMemory() {

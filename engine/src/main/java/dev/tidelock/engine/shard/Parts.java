@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
@@ -47,6 +48,7 @@ import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -268,6 +270,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = parts.get(deployment);
         List<Stock> stocks = part == null ? List.of() : Stocks.count(part.store);
         context.afterCommit(() -> saved.accept(stocks));
+    }
+
+    @Override
+    public void chunks(long deployment, Consumer<Set<Chunk>> saved) {
+        AssembledPart part = parts.get(deployment);
+        Set<Chunk> chunks = new HashSet<>();
+        if (part != null) {
+            part.store.forEachChunk(chunks::add);
+        }
+        context.afterCommit(() -> saved.accept(chunks));
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
@@ -79,6 +80,7 @@ public final class AdminApi implements AutoCloseable {
         methods = Map.ofEntries(
                 Map.entry("deploy", onConnector(Deploy.class, Deploy::name, ClusterAdmin::deploy)),
                 Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, ClusterAdmin::undeploy)),
+                Map.entry("purge", onConnector(Purge.class, Purge::connector, ClusterAdmin::purge)),
                 Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
                 Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
@@ -89,8 +91,11 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("recover", onCluster(Membership.Recover.class, ClusterAdmin::recover)),
                 Map.entry("backup", onBackups(Backup.class, BackupAdmin::capture)),
                 Map.entry("backup-read", onBackups(Backup.Read.class, BackupAdmin::read)),
+                Map.entry("backup-fetch", onBackups(Backup.Fetch.class, BackupAdmin::fetch)),
                 Map.entry("restore-begin", onBackups(Restore.class, BackupAdmin::begin)),
                 Map.entry("restore-load", onBackups(Restore.Piece.class, AdminApi::load)),
+                Map.entry("restore-gaps", onBackups(Restore.Gaps.class, BackupAdmin::gaps)),
+                Map.entry("restore-store", onBackups(Restore.Store.class, AdminApi::store)),
                 Map.entry("restore-finish", onBackups(Restore.class, BackupAdmin::finish)),
                 Map.entry("restore-abandon", onBackups(Restore.Abandon.class, BackupAdmin::abandon)),
                 Map.entry("adopt", onCluster(Membership.Adopt.class, ClusterAdmin::adopt)),
@@ -103,6 +108,7 @@ public final class AdminApi implements AutoCloseable {
         return switch (method) {
             case "deploy" -> REQUEST_BYTES;
             case "restore-load" -> SMALL_REQUEST_BYTES + Restore.PIECE_BYTES / 3 * 4;
+            case "restore-store" -> SMALL_REQUEST_BYTES + Backup.BACKLOG_CHUNK_BYTES / 3 * 4;
             default -> SMALL_REQUEST_BYTES;
         };
     }
@@ -232,6 +238,11 @@ public final class AdminApi implements AutoCloseable {
 
     private static Object load(BackupAdmin admin, Restore.Piece piece) {
         admin.load(piece);
+        return Map.of();
+    }
+
+    private static Object store(BackupAdmin admin, Restore.Store chunk) {
+        admin.store(chunk);
         return Map.of();
     }
 

@@ -322,7 +322,9 @@ final class Auditor {
     }
 
     private Optional<Items> items(int shard, long of, Buffer buffer) {
-        return owner(shard, of).filter(part -> part.stage() != Stage.DISCARDED).stream()
+        return owner(shard, of)
+                .filter(part -> part.stage() != Stage.DISCARDED && part.stage() != Stage.FILLING)
+                .stream()
                 .flatMap(part -> part.ends().stream())
                 .filter(end -> !end.end().kind().port() && end.end().name().equals(buffer.name()))
                 .map(EndStore::items)

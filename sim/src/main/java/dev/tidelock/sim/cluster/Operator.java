@@ -15,6 +15,7 @@ import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
@@ -27,7 +28,9 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Deploys the connector, and moves it to another placement in the stages that {@link Admin} describes. */
 final class Operator {
@@ -183,26 +186,61 @@ final class Operator {
             return;
         }
         Part heir = next.parts().get(pieces.size());
-        Order<Shipment> export = (admin, part, answer) -> {
+        List<Stock> all = counts.stream().flatMap(List::stream).toList();
+        Function<Boolean, Order<Shipment>> export = uncrossed -> (admin, part, answer) -> {
             // A deposed leader may not have seen the part drain. It never answers, and another is asked.
             var _ = admin.export(
-                    part.deployment(), moves(counts.get(old.parts().indexOf(part)), heir, portion), portion, answer);
+                    part.deployment(),
+                    moves(counts.get(old.parts().indexOf(part)), all, heir, portion, uncrossed),
+                    portion,
+                    answer);
         };
-        order(old, export, shipments -> {
-            pieces.put(heir.shard(), records(shipments));
-            send(old, next, portion, counts, pieces, then);
-        });
+        order(
+                old,
+                export.apply(false),
+                first -> order(
+                        old.parts().stream()
+                                .filter(part -> !moves(counts.get(old.parts().indexOf(part)), all, heir, portion, true)
+                                        .isEmpty())
+                                .toList(),
+                        export.apply(true),
+                        second -> {
+                            pieces.put(heir.shard(), records(Iterables.concat(first, second)));
+                            send(old, next, portion, counts, pieces, then);
+                        }));
     }
 
-    static List<Move> moves(List<Stock> stocks, Part heir, Portion portion) {
-        return stocks.stream()
+    /** @param uncrossed whether these are the moves from writing halves, which follow all others */
+    static List<Move> moves(List<Stock> own, List<Stock> all, Part heir, Portion portion, boolean uncrossed) {
+        return own.stream()
                 .filter(stock -> portion != Portion.CLIENTS || stock.kind().port())
-                .map(stock -> Move.whole(stock, end(heir, stock)))
+                .filter(stock -> uncrossed == (stock.kind() == End.Kind.PUSH))
+                .map(stock -> move(stock, all, heir))
                 .filter(move -> move.end() != Move.NO_END)
                 .toList();
     }
 
-    static List<ByteString> records(List<Shipment> shipments) {
+    private static Move move(Stock stock, List<Stock> all, Part heir) {
+        Stock reader = half(all, End.Kind.POP, stock.name());
+        Stock writer = half(all, End.Kind.PUSH, stock.name());
+        if (reader == null || writer == null) {
+            return Move.whole(stock, end(heir, stock));
+        }
+        Stock rest = writer.beyond(reader);
+        return stock.kind() == End.Kind.POP
+                ? new Move(
+                        stock.kind(), stock.name(), end(heir, reader), 0, stock.items(), stock.items() + rest.items())
+                : new Move(stock.kind(), stock.name(), end(heir, reader), rest.front(), rest.items(), Move.LATER);
+    }
+
+    private static @Nullable Stock half(List<Stock> all, End.Kind kind, String buffer) {
+        return all.stream()
+                .filter(stock -> stock.kind() == kind && stock.name().equals(buffer))
+                .findAny()
+                .orElse(null);
+    }
+
+    static List<ByteString> records(Iterable<Shipment> shipments) {
         List<ByteString> records = new ArrayList<>();
         for (Shipment shipment : shipments) {
             while (shipment.hasMore()) {

@@ -92,6 +92,31 @@ class BacklogTest {
         assertThat(disk.cluster.host(0).count("chunks_loaded")).isGreaterThan(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChangeDoesNotWaitForAWritingHalfToEmpty(boolean calledOff) {
+        Disk disk = new Disk(QUEUE, "in=0 x=1 out=1");
+        disk.cluster.host(1).paused = true;
+        disk.cluster.elect(0);
+        disk.attach();
+        disk.fill();
+        disk.cluster.host(1).paused = false;
+        // No read is answered, so only the loose head crosses.
+        disk.cluster.run(500);
+
+        Change change = disk.cluster.change(QUEUE, "in=1 x=2 out=2").through(Change.Step.PAUSE);
+        if (calledOff) {
+            disk.run(100);
+            change.callOff();
+        } else {
+            change.finish();
+        }
+        disk.attach();
+        Service out = disk.takeAll();
+        disk.run(3000);
+        assertThat(out.taken).isEqualTo(ITEMS);
+    }
+
     @Test
     void aReaderMayOvertakeASlowWrite() {
         Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Admin;
@@ -11,6 +12,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -103,12 +105,17 @@ final class Change {
     private void send(Portion portion, boolean last) {
         for (Part heir : after.parts()) {
             List<Shipment> shipments = new ArrayList<>();
-            for (Part part : before.parts()) {
-                List<Stock> stocks = ask(part, (admin, answer) -> admin.count(part.deployment(), answer));
-                shipments.add(ask(
+            Map<Part, List<Stock>> counts = Maps.toMap(
+                    before.parts(), part -> ask(part, (admin, answer) -> admin.count(part.deployment(), answer)));
+            List<Stock> all = counts.values().stream().flatMap(List::stream).toList();
+            for (boolean uncrossed : List.of(false, true)) {
+                counts.forEach((part, own) -> shipments.add(ask(
                         part,
                         (admin, answer) -> admin.export(
-                                part.deployment(), Operator.moves(stocks, heir, portion), portion, answer)));
+                                part.deployment(),
+                                Operator.moves(own, all, heir, portion, uncrossed),
+                                portion,
+                                answer))));
             }
             List<ByteString> pieces = Operator.records(shipments);
             var delivery = new Delivery(heir.deployment(), ++attempts, 0, heir, portion, pieces, last);

@@ -107,10 +107,10 @@ class ConclusionTest {
         interrupt(cluster, cluster.open("in"), List.of(cluster.open("out")), fault, victim, moment);
         List<ByteString> decisions = new ArrayList<>();
         order(cluster, admin -> admin.decisions(deployment, decisions::add));
-        List<Stock> earlier = new ArrayList<>();
-        List<Stock> later = new ArrayList<>();
-        order(cluster, admin -> admin.remains(deployment, decisions, earlier::addAll));
-        order(cluster, admin -> admin.remains(deployment, decisions, later::addAll));
+        List<Stock> remains = new ArrayList<>();
+
+        order(cluster, admin -> admin.remains(deployment, decisions, remains::addAll));
+
         order(cluster, admin -> admin.conclude(deployment, decisions, () -> {}));
         order(cluster, admin -> admin.retire(deployment, () -> {}));
 
@@ -119,9 +119,7 @@ class ConclusionTest {
         IntStream.range(0, PUTS).forEach(item -> writer.put(Service.item(item)));
         IntStream.range(0, PUTS).forEach(_ -> reader.take());
         cluster.run(20);
-        assertThat(Remains.total(earlier, later).stream()
-                        .mapToLong(Stock::items)
-                        .sum())
+        assertThat(Remains.total(remains).stream().mapToLong(Stock::items).sum())
                 .as("%s, %s on shard %d at %d", connector, fault, victim, moment)
                 .isEqualTo(writer.completions() - reader.taken.size());
     }

@@ -1,0 +1,59 @@
+package dev.tidelock.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.model.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PruningTest {
+    private static final int JOBS = 5 * Pruning.KEPT;
+
+    @Test
+    void namesThatKeepNothingGoFromViewsOfEveryAge() {
+        Layout marks = Catalogs.layout(1, 1).withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1)));
+        Catalog catalog = Catalogs.edited(Catalogs.crowd(1), edit -> {
+            edit.put(new Deployment("used", Deployment.Stage.STOPPED, marks, null));
+            edit.put(new Deployment("standing", Deployment.Stage.RUNNING, Catalogs.layout(2, 1), null));
+            edit.setVersion(Subject.connector("standing"), "first");
+        });
+        List<Catalog> views = new ArrayList<>(List.of(Catalog.EMPTY));
+        for (int job = 0; job < JOBS; job++) {
+            var running = new Deployment("job-" + job, Deployment.Stage.RUNNING, Catalogs.layout(job, 1), null);
+            catalog = Catalogs.edited(catalog, edit -> {
+                edit.put(running);
+                edit.setVersion(Subject.connector(running.name()), "call");
+            });
+            if (job % 100 == 0) {
+                views.add(catalog);
+            }
+            catalog = Catalogs.edited(catalog, edit -> {
+                edit.put(running.at(Deployment.Stage.STOPPED));
+                Pruning.review(edit);
+            });
+        }
+
+        assertThat(catalog.deployments().rows())
+                .hasSizeBetween(Pruning.KEPT, 2 * Pruning.KEPT + 3)
+                .containsKeys("used", "standing", "job-" + (JOBS - Pruning.KEPT));
+        assertThat(catalog.settings().rows()).hasSizeLessThan(2 * Pruning.KEPT + 4);
+        assertThat(Subject.connector("standing").versionIn(catalog)).isEqualTo("first");
+        for (Catalog view : views) {
+            assertThat(view.merge(catalog.since(view.version()))).isEqualTo(catalog);
+        }
+    }
+
+    @Test
+    void aForgottenNameIsDeployedOnlyOnPurpose() {
+        Catalog catalog = Catalogs.edited(Catalogs.crowd(1), edit -> ForgottenNames.add(edit, "gone"));
+
+        ForgottenNames.admit(new Edit(catalog), "other", false);
+        assertThatThrownBy(() -> ForgottenNames.admit(new Edit(catalog), "gone", false))
+                .hasMessageContaining("--reuse");
+        ForgottenNames.admit(
+                new Edit(Catalogs.edited(catalog, edit -> ForgottenNames.admit(edit, "gone", true))), "gone", false);
+    }
+}

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""A backlog that outgrows the heaps goes to a shard on three other servers, by a move or by a change. As soon as the
+command has returned, the old shard's servers are killed. The backlog drains whole and in order.
+
+With `--kills`, all servers are also killed so often on the way. With `--way split`, the backlog is in the writing
+half of a split buffer when the change begins."""
+
+import random
+import time
+
+from cluster import Cluster, Result, Verdict, background, now, options, require, run, until
+from long_queue import LongQueue
+
+LONGER = "(in, out) { fifo<2000000>(in, out) }"
+
+
+def case() -> Verdict:
+    args = options(way=("move", "change", "split"), kills=0, megabytes=300, seed=1)
+    with Cluster(size=6, heap="256m") as c:
+        c.cli("balancer", "off").check()
+        queue = LongQueue(c)
+        old = set(c.fragment(queue.name)["copies"])
+        site = {server.id: server.site for server in c.servers}
+        shards = c.call("status").check().body["shards"]
+        target = next(
+            shard["leader"]
+            for shard in shards
+            if shard["leader"] not in old and (site[shard["leader"]] == c.servers[0].site) == (args.way == "move")
+        )
+        if args.way != "move":
+            # A new part goes to the emptiest shard of its site.
+            c.deploy("filler", "(in[1..9], out[1..9]) { for i = 1..9 { fifo1(in[i], out[i]) } }")
+            c.cli("move", "filler", "--to", next(other for other in old if site[other] == site[target])).check()
+        if args.way == "split":
+            rules = f"[{{nodes: in, site: {c.servers[0].site}}}, {{nodes: out, site: {site[target]}}}]"
+            c.try_deploy(queue.name, LONGER, "--yes", rules=rules).check()
+            queue.fill(10)
+            for server in set(site) - old:
+                c.stop(c.index(server), "kill")
+        queue.fill(args.megabytes)
+        c.up().check()
+
+        def travel() -> Result:
+            if args.way == "move":
+                return c.cli("move", queue.name, "--to", target)
+            return c.try_deploy(queue.name, LONGER, "--yes", rules=c.site_of(c.index(target)))
+
+        chance = random.Random(args.seed)
+        for _ in range(args.kills):
+            command = background(travel)
+            time.sleep(chance.uniform(0.8, 3))
+            for index in range(6):
+                c.fail("kill", index)
+            require(until(lambda: c.dead() == 6, 10), "a server outlived its kill")
+            c.up().check()
+            command.result()
+        began = now()
+        travel().check()
+        # This waits for a copy that has outlasted the command.
+        require(until(lambda: c.cli("move", queue.name, "--release").code == 0, 600), "the copy did not end")
+        took = now() - began
+        require(not old & set(c.fragment(queue.name)["copies"]), "the two shards share a server")
+        require(queue.drain(1), "the first item is missing")
+        for server in old:
+            c.stop(c.index(server), "kill")
+        return queue.drain(), f"{queue.figure()}; the {args.way} took {took:.1f} s"
+
+
+if __name__ == "__main__":
+    run(case)
