@@ -32,6 +32,8 @@ public record Explanation(int askShard, List<Cause> causes) {
         NO_TAKE,
         BUFFER_FULL,
         BUFFER_EMPTY,
+        /** Its next item has yet to come from the disk. */
+        BUFFER_UNREAD,
         /** The end is held by a step that has not been decided. */
         IN_DOUBT,
         /** The end holds as many bytes as it may. */

@@ -129,6 +129,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
             case NO_TAKE -> saying.apply("no take is waiting at " + place(name));
             case BUFFER_FULL -> saying.apply("buffer " + name + " is full");
             case BUFFER_EMPTY -> saying.apply("buffer " + name + " is empty");
+            case BUFFER_UNREAD -> saying.apply("the next item of buffer " + name + " has yet to be read from the disk");
             case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
             case OVER_LIMIT -> overLimit(name, cause.shard());
             case STRUCTURE -> saying.apply(name);

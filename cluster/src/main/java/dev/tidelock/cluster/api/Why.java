@@ -14,7 +14,7 @@ public record Why(String port) {
     /**
      * One thing that is missing.
      *
-     * @param kind no-put, no-take, earlier-seq, buffer-full, buffer-empty, in-doubt, over-limit, unreachable, structure, or
+     * @param kind no-put, no-take, earlier-seq, buffer-full, buffer-empty, buffer-unread, in-doubt, over-limit, unreachable, structure, or
      *     incomplete if there was no time to follow every buffer
      * @param name of the port, buffer, cell or shard
      * @param server where the cause lies

@@ -125,7 +125,7 @@ final class Inspection {
             case PUT -> Explanation.Kind.NO_PUT;
             case TAKE -> Explanation.Kind.NO_TAKE;
             case PUSH -> Explanation.Kind.BUFFER_FULL;
-            case POP -> Explanation.Kind.BUFFER_EMPTY;
+            case POP -> end.awaitsItems() ? Explanation.Kind.BUFFER_UNREAD : Explanation.Kind.BUFFER_EMPTY;
             case CELL -> Explanation.Kind.IN_DOUBT;
         };
     }

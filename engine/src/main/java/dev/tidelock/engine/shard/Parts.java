@@ -376,17 +376,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
-        List<Value> found = new ArrayList<>();
         AssembledPart part = parts.get(deployment);
         for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
             if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
-                var items = end.store.items();
-                for (long index = items.start(); index < items.loadedEnd() && found.size() < limit; index++) {
-                    found.add(items.at(index));
-                }
+                new Peek(context, end.store.items(), limit, saved).collect();
+                return;
             }
         }
-        context.afterCommit(() -> saved.accept(found));
+        context.afterCommit(() -> saved.accept(List.of()));
     }
 
     @Override

@@ -2,8 +2,13 @@ package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -115,6 +120,31 @@ class BacklogTest {
         Service out = disk.takeAll();
         disk.run(3000);
         assertThat(out.taken).isEqualTo(ITEMS);
+    }
+
+    @Test
+    void anOperatorSeesTheItemsAndTheCauseBehindAnUnloadedHead() {
+        Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
+        disk.fill();
+        Service out = disk.takeHead();
+        int head = out.taken.size();
+        out.take();
+        Admin admin = disk.cluster.host(0).engine.admin();
+        PartReport part = admin.report().getFirst();
+        int region = part.ends().stream()
+                .filter(end -> end.name().equals("out"))
+                .findAny()
+                .orElseThrow()
+                .region();
+        List<Explanation.Cause> causes = new ArrayList<>();
+        List<Value> seen = new ArrayList<>();
+        admin.why(part.deployment(), region, 0, End.Kind.TAKE, "out", found -> causes.addAll(found.causes()));
+        admin.items(part.deployment(), "in->x", 500, seen::addAll);
+        disk.cluster.run(50);
+        disk.run(50);
+
+        assertThat(causes).extracting(Explanation.Cause::kind).containsExactly(Explanation.Kind.BUFFER_UNREAD);
+        assertThat(seen).isEqualTo(ITEMS.subList(head, head + 500));
     }
 
     @Test
