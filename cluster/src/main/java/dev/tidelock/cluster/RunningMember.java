@@ -15,6 +15,7 @@ import dev.tidelock.cluster.control.Quarantine;
 import dev.tidelock.cluster.control.StartCheck;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.BacklogLimiter;
 import dev.tidelock.cluster.shard.Captures;
@@ -119,7 +120,7 @@ final class RunningMember implements Member {
                 controller,
                 new Recoveries(calls, leaderCalls),
                 this::isCleared);
-        pieces.register(Commons.OF_PROCESS.watchShards(copies::heapBytes)::run);
+        pieces.register(MemoryPlan.OF_PROCESS.watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);

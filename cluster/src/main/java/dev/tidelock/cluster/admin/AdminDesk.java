@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.memory.WorkPool;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
@@ -51,7 +54,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
 public final class AdminDesk implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
-    private static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONFIRM_PATIENCE = Duration.ofSeconds(1);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
@@ -73,10 +75,8 @@ public final class AdminDesk implements ClusterAdmin {
     private final ChunkTransfers transfers;
     private final Inspector inspector;
     private final DeployCheck deployCheck;
-    private final ReadingRoom details;
 
     /** Apart, so that the cluster's status never waits for questions about a large connector. */
-    private final ReadingRoom surveys;
 
     /** Null for a caller in this process, whose changes are meant for their subjects as they are. */
     private final @Nullable AdminCall call;
@@ -102,8 +102,6 @@ public final class AdminDesk implements ClusterAdmin {
         this.transfers = transfers;
         inspector = new Inspector(calls, leaderCalls, leaders);
         deployCheck = new DeployCheck();
-        details = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
-        surveys = new ReadingRoom(Runtime.getRuntime().maxMemory(), ROOM_PATIENCE);
         call = null;
     }
 
@@ -119,8 +117,6 @@ public final class AdminDesk implements ClusterAdmin {
         transfers = desk.transfers;
         inspector = desk.inspector;
         deployCheck = desk.deployCheck;
-        details = desk.details;
-        surveys = desk.surveys;
         call = only;
     }
 
@@ -200,7 +196,7 @@ public final class AdminDesk implements ClusterAdmin {
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
-        return surveys.survey(catalog, () -> status(look, deployments, request.connector() != null));
+        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toSurvey(catalog), () -> status(look, deployments, request.connector() != null));
     }
 
     private Status.Reply status(Look look, List<Deployment> deployments, boolean inDetail) {
@@ -259,14 +255,14 @@ public final class AdminDesk implements ClusterAdmin {
     public Inspect.Reply inspect(Inspect request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return details.detail(deployment, () -> inspector.inspect(deployment, request, look.unconfirmed()));
+        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toDescribe(deployment.layout()), () -> inspector.inspect(deployment, request, look.unconfirmed()));
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return details.detail(deployment, () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
+        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toDescribe(deployment.layout()), () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
     }
 
     @Override

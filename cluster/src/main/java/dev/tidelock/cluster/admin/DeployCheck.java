@@ -1,11 +1,12 @@
 package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.catalog.Digests;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.control.Controller;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.PlanException;
 import java.util.Objects;
@@ -35,12 +36,11 @@ final class DeployCheck {
             throw bad(String.valueOf(e.getMessage()));
         }
         Footprint.requireRoomToPlan(
-                request.name(),
-                request.connector(),
-                expressionBytes,
-                Runtime.getRuntime().maxMemory());
-        return Commons.OF_PROCESS.work(
-                Footprint.toPlan(request.connector()) + expressionBytes, () -> checkMeaning(request));
+                request.name(), request.connector(), expressionBytes, MemoryPlan.OF_PROCESS.heapBytes());
+        return MemoryPlan.OF_PROCESS.work.run(
+                WorkPool.Task.CHECK_DEPLOY,
+                Footprint.toPlan(request.connector()) + expressionBytes,
+                () -> checkMeaning(request));
     }
 
     private Controller.Checked checkMeaning(Deploy request) {

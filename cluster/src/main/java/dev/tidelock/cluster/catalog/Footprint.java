@@ -31,6 +31,10 @@ public final class Footprint {
     private static final int PLANNED_CHANNEL_BYTES = 800;
     private static final int PLANNED_NODE_BYTES = 500;
 
+    // What answers to operators take.
+    private static final int LISTED_BYTES = 400;
+    private static final int COUNTED_BUFFER_BYTES = 250;
+
     /** Every server knows where each port and buffer is, which takes about this part of the whole. */
     private static final int LAYOUT_SHARE = 20;
 
@@ -76,6 +80,22 @@ public final class Footprint {
         return (long) PLANNED_NODE_BYTES * Math.max(0, furtherNodes)
                 + (long) PLANNED_PORT_BYTES * connector.ports().size()
                 + (long) PLANNED_CHANNEL_BYTES * connector.channels().size();
+    }
+
+    /** For an answer that lists a connector's ports, buffers or channels. */
+    public static long toDescribe(Layout layout) {
+        long elements = (long) layout.ports().size()
+                + layout.buffers().size()
+                + layout.size().channels();
+        return LISTED_BYTES * elements + layout.size().contentBytes();
+    }
+
+    /** For an answer that has the servers count the items of every buffer. */
+    public static long toSurvey(Catalog catalog) {
+        return COUNTED_BUFFER_BYTES
+                * catalog.deployments().stream()
+                        .mapToLong(deployment -> deployment.layout().buffers().size())
+                        .sum();
     }
 
     /** Refuses an edit that begins a deploy, a change or a move for which some server has no room. Any other must go on. */

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
@@ -59,8 +60,7 @@ final class CatalogWriter {
         updateEvenIfStopped(edit -> {
             Rollbacks.requireWorking(edit.base());
             decide.accept(edit);
-            Footprint.requireRoom(
-                    edit.base(), edit.entry().delta(), Runtime.getRuntime().maxMemory());
+            Footprint.requireRoom(edit.base(), edit.entry().delta(), MemoryPlan.OF_PROCESS.heapBytes());
         });
     }
 

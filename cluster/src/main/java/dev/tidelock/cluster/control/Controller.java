@@ -2,10 +2,8 @@ package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.StaleVersionException;
-import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
@@ -19,6 +17,8 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
@@ -109,13 +109,16 @@ public final class Controller implements Copy.CatalogDuty {
         R make(Term term, Q request, String callId);
     }
 
+    /** The heap that a deploy's request takes once it is decoded, for each of its bytes. */
+    private static final int DECODED_PER_BYTE = 4;
+
     private final MemberConfig config;
     private final CatalogView view;
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Leaders claims;
     private final Absences absences;
-    private final Workroom deploys = new Workroom(Runtime.getRuntime().maxMemory());
+
     private volatile @Nullable Term current;
 
     public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders, Leaders claims) {
@@ -143,9 +146,13 @@ public final class Controller implements Copy.CatalogDuty {
             term.rollbacks().recover();
             return true;
         });
-        serve(
-                Changes.carrying(DEPLOY),
-                (term, copy) -> deploys.run(copy.request().size(), () -> told(() -> deploy(term, copy))));
+        serve(Changes.carrying(DEPLOY), (term, copy) -> {
+            int size = copy.request().size();
+            try (var lease = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.PLACE_DEPLOY, size)) {
+                lease.resize((long) DECODED_PER_BYTE * size);
+                return told(() -> deploy(term, copy, lease));
+            }
+        });
         serveChange(
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),
@@ -248,15 +255,17 @@ public final class Controller implements Copy.CatalogDuty {
     }
 
     /** A deploy that names no version can make a new connector, or be compared with one that runs. */
-    private static ByteString deploy(Term term, Changes.Copy copy) {
+    private static ByteString deploy(Term term, Changes.Copy copy, WorkPool.Lease lease) {
         Rollbacks.requireWorking(term.writer().committed());
         Checked checked = Codec.read(copy.request(), Checked.class);
         Deploy request = checked.request();
-        Function<Supplier<Deploy.Reply>, Deploy.Reply> withRoom = work -> answer(
-                DEPLOY,
-                () -> Commons.OF_PROCESS.work(
-                        // The trial start holds all its compiled expressions.
-                        Footprint.toPlan(request.connector()) + ConnectorCheck.validate(request.connector()), work));
+        Function<Supplier<Deploy.Reply>, Deploy.Reply> withRoom = work -> answer(DEPLOY, () -> {
+            // The trial start holds all its compiled expressions.
+            long bytes = Footprint.toPlan(request.connector()) + ConnectorCheck.validate(request.connector());
+            lease.resize(
+                    Math.max(bytes, (long) DECODED_PER_BYTE * copy.request().size()));
+            return work.get();
+        });
         try {
             return term.changes()
                     .answer(

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.RestoreMark.Stage;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -88,10 +89,7 @@ public final class Restores {
             throw notLoaded();
         }
         ByteString next = loaded.substring(0, (int) piece.offset()).concat(Loads.contentOf(piece));
-        Footprint.requireRoom(
-                "the backup's catalog would take",
-                next.size(),
-                Runtime.getRuntime().maxMemory());
+        Footprint.requireRoom("the backup's catalog would take", next.size(), MemoryPlan.OF_PROCESS.heapBytes());
         loaded = next;
         loadedWhole = piece.last();
         return true;
@@ -167,7 +165,7 @@ public final class Restores {
         if (target.dataShards().isEmpty()) {
             throw Waiting.unavailable("the cluster is still waiting for its servers to join");
         }
-        plan.place(edit, Runtime.getRuntime().maxMemory());
+        plan.place(edit, MemoryPlan.OF_PROCESS.heapBytes());
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.withLayouts(Layout::erased)));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
     }

@@ -162,6 +162,10 @@ public final class Copies {
         return all().stream().mapToLong(Copy::heapBytes).sum();
     }
 
+    public void shareHeap() {
+        all().forEach(Copy::shareHeap);
+    }
+
     /** See {@link Fitness}. */
     public boolean fit() {
         return fitness.isFit();

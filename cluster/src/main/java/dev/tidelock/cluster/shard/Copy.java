@@ -1,12 +1,16 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.ChunkIo;
@@ -107,7 +111,7 @@ public final class Copy implements LocalCopy {
                         terms,
                         feeds,
                         new OverflowFiles(
-                                shard, context.folder(), () -> heapShare().mostInHeapBytes()),
+                                shard, context.folder(), () -> heapShare().bytes()),
                         chunks);
     }
 
@@ -211,18 +215,32 @@ public final class Copy implements LocalCopy {
     void shareHeap() {
         EngineHost current = host();
         if (current != null) {
-            HeapShare share = heapShare();
+            MemoryPlan.ShardShare share = heapShare();
             current.submit(0, engine -> limit(engine, share));
         }
     }
 
-    private void limit(Engine engine, HeapShare share) {
+    private void limit(Engine engine, MemoryPlan.ShardShare share) {
         headBytes = share.headBytes();
-        engine.admin().limitMemory(share.bytes() * 7 / 4, share.stepBytes());
+        engine.admin().limitMemory(share.bytes(), share.stepBytes());
     }
 
-    private HeapShare heapShare() {
-        return HeapShare.of(shard, context.view().get(), Runtime.getRuntime().maxMemory());
+    private MemoryPlan.ShardShare heapShare() {
+        Catalog catalog = context.view().get();
+        Multiset<String> copies = HashMultiset.create();
+        catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
+        return MemoryPlan.OF_PROCESS.shardShare(
+                catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES),
+                mostDefinitionBytes());
+    }
+
+    /** On any of the shard's servers. */
+    private long mostDefinitionBytes() {
+        Catalog catalog = context.view().get();
+        return catalog.copies(shard).stream()
+                .mapToLong(new Footprint(catalog)::on)
+                .max()
+                .orElse(0);
     }
 
     /** From the steward's thread, now and then. */
@@ -322,8 +340,7 @@ public final class Copy implements LocalCopy {
     }
 
     private boolean hasRoomToRehearse() {
-        return HeapShare.connectorsFit(
-                shard, context.view().get(), Runtime.getRuntime().maxMemory());
+        return mostDefinitionBytes() <= Footprint.limit(MemoryPlan.OF_PROCESS.heapBytes());
     }
 
     CopyReport report() {

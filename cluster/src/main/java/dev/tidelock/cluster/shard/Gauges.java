@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
@@ -101,6 +102,7 @@ public final class Gauges {
                 copies.space().reserveBytes()));
         addTraffic(all);
         addConnectors(all);
+        all.addAll(MemoryPlan.OF_PROCESS.readings());
         return all;
     }
 

@@ -5,6 +5,8 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.engine.Host;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -23,16 +25,12 @@ final class Jobs {
 
     private static final Duration POLL = Duration.ofMillis(50);
 
-    /** The largest evaluation takes about an eighth of this. */
-    private static final long HEAP_BYTES_PER_ROOM = 1L << 30;
-
-    static final int ROOM_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROOM, 1, 64);
+    static final int ROOM_COUNT = MemoryPlan.OF_PROCESS.largeEvaluations();
 
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
-    private static final Shelves SHELVES =
-            Shelves.forHeap(ROOM_COUNT, Runtime.getRuntime().maxMemory());
+
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
 
@@ -107,6 +105,7 @@ final class Jobs {
     /** One job's time on a core. */
     private final class Slices implements Patience {
         private final Shares shares;
+        private final WorkPool.Lease results = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.SEARCH, 0);
         private long endNanos;
         private boolean hasShelf;
 
@@ -156,7 +155,7 @@ final class Jobs {
                 shares.shelf.acquireUninterruptibly();
                 hasShelf = true;
             }
-            SHELVES.keep(this, bytes);
+            results.resize(bytes);
             begin();
         }
 
@@ -168,7 +167,7 @@ final class Jobs {
         void settleShelf() {
             if (shelfIsDue) {
                 shelfIsDue = false;
-                SHELVES.clear(this);
+                results.close();
                 hasShelf = false;
                 shares.shelf.release();
             }

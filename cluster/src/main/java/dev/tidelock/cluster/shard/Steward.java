@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tidelock.cluster.Commons;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -11,6 +10,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.net.Transport;
 import java.io.IOException;
@@ -174,8 +174,8 @@ public final class Steward implements AutoCloseable {
             }
             copies.noteAssigned(catalog);
             copies.startAssigned(catalog, confirmed);
-            copies.all().forEach(Copy::shareHeap);
-            Commons.OF_PROCESS.setConnectorBytes(new Footprint(catalog).on(self));
+            copies.shareHeap();
+            MemoryPlan.OF_PROCESS.setDefinitionBytes(new Footprint(catalog).on(self));
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new Staffing(catalog).isWaiting(self));

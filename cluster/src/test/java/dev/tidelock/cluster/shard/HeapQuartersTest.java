@@ -2,17 +2,17 @@ package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class HeapQuartersTest {
-    private final AtomicLong free = new AtomicLong(8 << 20);
-    private final HeapQuarters first = new HeapQuarters(free);
-    private final HeapQuarters second = new HeapQuarters(free);
+    private final SharedPool pool = new SharedPool(() -> 8 << 20);
+    private final HeapQuarters first = new HeapQuarters(pool);
+    private final HeapQuarters second = new HeapQuarters(pool);
 
     @Test
     void aServersLeadersShareTheRoomUntilAPartOrATermEnds() {
@@ -24,12 +24,12 @@ class HeapQuartersTest {
 
         second.close();
         second.release(part(2, 1000));
-        assertThat(free).hasValue(8 << 20);
+        assertThat(pool.usedBytes()).isZero();
     }
 
     @Test
     void aSmallPartAlwaysRuns() {
-        free.set(0);
+        pool.new Claim().hold(8 << 20);
         assertThat(first.admit(part(1, 2))).isTrue();
     }
 

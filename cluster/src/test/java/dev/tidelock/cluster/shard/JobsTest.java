@@ -81,23 +81,6 @@ class JobsTest {
     }
 
     @Test
-    void aSearchWaitsOnlyWhileItsResultsDoNotFitBesideTheOthers() throws InterruptedException {
-        Shelves shelves = new Shelves(1, 10);
-        shelves.keep("first", 6);
-        shelves.keep("second", 6);
-        Thread third = Thread.ofPlatform().daemon().start(() -> shelves.keep("third", 6));
-        while (third.isAlive() && third.getState() != Thread.State.WAITING) {
-            Thread.onSpinWait();
-        }
-
-        shelves.keep("first", 64);
-        assertThat(third.isAlive()).isTrue();
-
-        shelves.clear("second");
-        assertThat(third.join(LIMIT)).isTrue();
-    }
-
-    @Test
     void jobsWaitForRoomAndLeaveTheCoresToOthersMeanwhile() {
         Jobs jobs = new Jobs(() -> false, Runnable::run);
         int count = Jobs.ROOM_COUNT + 8;

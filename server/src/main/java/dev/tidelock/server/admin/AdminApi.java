@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
-import dev.tidelock.cluster.Commons;
-import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
@@ -21,6 +19,8 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
@@ -51,7 +51,7 @@ public final class AdminApi implements AutoCloseable {
     private final ClusterAdmin cluster;
     private final Map<String, Method<?>> methods;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Workroom deploys = new Workroom(Runtime.getRuntime().maxMemory());
+
     private final Semaphore room = new Semaphore(CALLS_AT_ONCE);
 
     private record Method<T extends Record>(Class<T> type, Body<T> body) {
@@ -59,9 +59,10 @@ public final class AdminApi implements AutoCloseable {
             this(type, (request, grants, _) -> question.apply(request, grants));
         }
 
-        ByteString call(ByteString json, AdminCall sent, Grants grants, ClusterAdmin admin) {
+        ByteString call(ByteString json, AdminCall sent, Grants grants, ClusterAdmin admin, Runnable whenRead) {
             var fields = new AdminJson.CallFields(type, sent);
             T request = AdminJson.read(json, type, fields);
+            whenRead.run();
             AdminCall call = fields.call();
             if (Math.max(call.id().length(), call.ifVersion().length()) > ID_LENGTH) {
                 throw Failure.BAD_REQUEST.because(
@@ -125,21 +126,20 @@ public final class AdminApi implements AutoCloseable {
                 throw Failure.NOT_FOUND.because(
                         "there is no such method" + NearNames.suggest(name, methods().stream()));
             }
-            Supplier<ByteString> work = () -> method.call(json, sent, pass.grants(), cluster);
             if (method.type() == Deploy.class) {
-                return deploys.run(json.size(), () -> {
-                    long bytes = AdminJson.heapBytes(json);
-                    Footprint.requireRoom(
-                            "the connector is too large: reading it would take",
-                            bytes,
-                            Runtime.getRuntime().maxMemory());
-                    return Commons.OF_PROCESS.keepRequest(bytes, work);
-                });
+                long bytes = AdminJson.heapBytes(json);
+                Footprint.requireRoom(
+                        "the connector is too large: reading it would take", bytes, MemoryPlan.OF_PROCESS.heapBytes());
+                try (var lease = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.READ_DEPLOY, json.size())) {
+                    lease.resize(bytes);
+                    // The rest is garbage once it has been read.
+                    return method.call(json, sent, pass.grants(), cluster, () -> lease.resize(bytes / 3));
+                }
             }
             if (json.size() > requestBytes(name)) {
                 throw Failure.TOO_LARGE.because("this request may have at most " + requestBytes(name) + " bytes");
             }
-            return work.get();
+            return method.call(json, sent, pass.grants(), cluster, () -> {});
         });
     }
 

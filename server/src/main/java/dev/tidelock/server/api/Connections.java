@@ -1,16 +1,18 @@
 package dev.tidelock.server.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.tidelock.cluster.Commons;
+import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.engine.Pool;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.function.LongSupplier;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,91 +26,91 @@ public final class Connections extends ChannelInboundHandlerAdapter {
     public static final Object CROWDED = new Object();
 
     private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+    private static final AttributeKey<Long> IDLE_SINCE_NANOS = AttributeKey.valueOf("idleSinceNanos");
 
-    /** The most that a connection takes while it holds nothing. One that takes more needs more places. */
+    /** The most that a connection takes while it holds nothing.  */
     public static final long PLACE_BYTES = 8 << 10;
 
-    private static final long HEAP_BYTES_EACH = 4 * PLACE_BYTES;
+    /** As the owner of them all, so that they leave some of the pool to streams. */
+    private static final String OWNER = "connections";
 
     private static final long FEWEST_SPARE_FILES = 384;
     private static final long SMALLEST_LIMIT = 64;
 
-    private final LongSupplier limit;
+    private final SharedPool memory;
+    private final SharedPool files;
     private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
 
-    // Guarded by this.
-    private final SequencedSet<Channel> idle = new LinkedHashSet<>();
-    private int open;
-
-    public Connections(LongSupplier limit) {
-        this.limit = limit;
+    public Connections(SharedPool memory, long mostFiles) {
+        this.memory = memory;
+        this.files = new SharedPool(() -> mostFiles);
     }
 
-    static long limitOfProcess() {
+    static long mostFilesOfProcess() {
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? system.getMaxFileDescriptorCount()
-                : Long.MAX_VALUE;
-        long spare = Math.max(FEWEST_SPARE_FILES, files / 8);
-        return Math.max(
-                SMALLEST_LIMIT,
-                Math.min(
-                        files - spare,
-                        Commons.OF_PROCESS.allowed(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH)));
+                : Integer.MAX_VALUE;
+        return Math.max(SMALLEST_LIMIT, files - Math.max(FEWEST_SPARE_FILES, files / 8));
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (admit()) {
-            var _ = channel.closeFuture().addListener(_ -> closed(channel));
+        SharedPool.Claim file = new IdleClaim(files, channel, () -> makeWay(channel));
+        SharedPool.Claim place = new IdleClaim(memory, channel, () -> makeWay(channel));
+        if (file.tryHold("", 0, 1) && tryHold(place, PLACE_BYTES)) {
+            for (SharedPool.Claim claim : List.of(file, place)) {
+                claim.awaitClient();
+                var _ = channel.closeFuture().addListener(_ -> claim.release());
+            }
             context.fireChannelRead(channel);
         } else {
+            warn();
+            file.release();
             channel.unsafe().closeForcibly();
         }
     }
 
-    /** An idle connection has no whole request, so closing it costs its client only a new one. */
-    public synchronized void setIdle(Channel channel, boolean isIdle) {
-        if (isIdle && channel.isActive()) {
-            idle.addLast(channel);
-        } else {
-            idle.remove(channel);
+    /** An idle connection has no whole request, so closing it costs its client only a new one. This takes no lock. */
+    public void setIdle(Channel channel, boolean isIdle) {
+        channel.attr(IDLE_SINCE_NANOS).set(isIdle ? System.nanoTime() : Pool.Evictable.NOT_STALLED);
+    }
+
+    /** For what an open connection holds beyond {@link #PLACE_BYTES}. */
+    public SharedPool.Claim newClaim() {
+        return memory.new Claim();
+    }
+
+    /** A connection that is refused must close. */
+    public boolean tryHold(SharedPool.Claim claim, long bytes) {
+        return claim.tryHold(OWNER, 0, bytes);
+    }
+
+    private void warn() {
+        if (warnings.tryAcquire()) {
+            LOG.warn(
+                    "Clients have {} connections, the most that the heap and the limit on open files allow",
+                    files.usedBytes());
         }
     }
 
-    /** Takes further places for an open connection, or gives some back. One that gets none must close. */
-    public synchronized boolean resize(int morePlaces) {
-        for (int taken = 0; taken < morePlaces; taken++) {
-            if (!admit()) {
-                count(-taken);
-                return false;
-            }
+    private void makeWay(Channel channel) {
+        warn();
+        channel.pipeline().fireUserEventTriggered(CROWDED);
+    }
+
+    /** It counts as stalled from the moment at which its connection is idle. */
+    private static final class IdleClaim extends SharedPool.Claim {
+        private final Channel channel;
+
+        IdleClaim(SharedPool pool, Channel channel, Runnable onEvicted) {
+            pool.super(onEvicted);
+            this.channel = channel;
         }
-        count(Math.min(0, morePlaces));
-        return true;
-    }
 
-    private synchronized boolean admit() {
-        if (open >= limit.getAsLong()) {
-            if (warnings.tryAcquire()) {
-                LOG.warn("Clients have {} connections, the most that the heap and the limit on open files allow", open);
-            }
-            if (idle.isEmpty()) {
-                return false;
-            }
-            idle.removeFirst().pipeline().fireUserEventTriggered(CROWDED);
+        @Override
+        protected long stalledSinceNanos(long sinceNanos, long nowNanos, SharedPool.Claim rival) {
+            return requireNonNullElse(channel.attr(IDLE_SINCE_NANOS).get(), NOT_STALLED);
         }
-        count(1);
-        return true;
-    }
-
-    private void count(int places) {
-        open += places;
-        Commons.OF_PROCESS.count(places * PLACE_BYTES);
-    }
-
-    private synchronized void closed(Channel channel) {
-        count(-1);
-        idle.remove(channel);
     }
 }

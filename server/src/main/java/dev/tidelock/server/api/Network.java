@@ -1,6 +1,7 @@
 package dev.tidelock.server.api;
 
 import com.google.common.collect.ImmutableList;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
@@ -15,7 +16,8 @@ public final class Network implements AutoCloseable {
     private final EventLoopGroup threads;
     private final ImmutableList<EventExecutor> each;
     private final Liveness liveness;
-    private final Connections connections = new Connections(Connections::limitOfProcess);
+    private final Connections connections =
+            new Connections(MemoryPlan.OF_PROCESS.connections, Connections.mostFilesOfProcess());
 
     public Network(ServerLoop loop) {
         this.loop = loop;

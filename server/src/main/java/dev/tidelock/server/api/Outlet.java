@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,8 @@ public final class Outlet extends ChannelOutboundHandlerAdapter {
 
     volatile long movedAtNanos = System.nanoTime();
 
-    /** What the connection's answers hold of an {@link AnswerBudget}, which guards this. */
-    long heldBytes;
+    /** What the connection's answers hold of their pool. */
+    final AtomicLong heldBytes = new AtomicLong();
 
     private volatile @Nullable Channel channel;
 

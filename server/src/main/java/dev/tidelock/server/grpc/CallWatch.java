@@ -1,14 +1,15 @@
 package dev.tidelock.server.grpc;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ServerCall;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class CallWatch extends ServerStreamTracer {
     /** A client would have had a ping answered by then, but for its own requests before it. */
     private static final long SLOW_UPLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** What one call holds is not known. If it is less than this, the excess grows, and with it the calls that go. */
+    private static final int GUESSED_BYTES = 512 << 10;
+
     enum Ending {
         /** The client cancelled the call, or its deadline passed. */
         CANCELLED,
@@ -33,7 +37,7 @@ final class CallWatch extends ServerStreamTracer {
         OTHERWISE
     }
 
-    private final Set<CallWatch> running;
+    private final SharedPool.Claim buffers;
     private @Nullable ServerCall<?, ?> call;
     private Context.@Nullable CancellableContext context;
     private ConnectionStreams.@Nullable Seat seat;
@@ -47,11 +51,23 @@ final class CallWatch extends ServerStreamTracer {
     private volatile boolean shed;
     private volatile Ending ending = Ending.OTHERWISE;
     private volatile boolean awaitsNextRequest;
+
+    /** When a part of a request last arrived, or a response last filled the buffer. */
     private volatile long progressAtNanos = System.nanoTime();
 
-    /** It is in {@code running} from {@link #watch} until its call ends or is cancelled. */
-    CallWatch(Set<CallWatch> running) {
-        this.running = running;
+    /** It can be evicted from the pool from {@link #watch} until its call ends or is cancelled. */
+    CallWatch(SharedPool network, Consumer<CallWatch> onEvicted) {
+        buffers = network.new Claim(() -> onEvicted.accept(this)) {
+            @Override
+            protected long stalledSinceNanos(long sinceNanos, long nowNanos, SharedPool.Claim rival) {
+                return isStalled() ? progressAtNanos : NOT_STALLED;
+            }
+
+            @Override
+            public long evict() {
+                return super.evict() + GUESSED_BYTES;
+            }
+        };
     }
 
     /** That of the call that is starting on this thread. */
@@ -63,7 +79,7 @@ final class CallWatch extends ServerStreamTracer {
     <Q, A> ServerCall<Q, A> watch(ServerCall<Q, A> started, ConnectionStreams.Seat streamsSeat) {
         seat = streamsSeat;
         call = started;
-        running.add(this);
+        buffers.awaitClient();
         return new SimpleForwardingServerCall<>(started) {
             @Override
             public void request(int count) {
@@ -94,13 +110,8 @@ final class CallWatch extends ServerStreamTracer {
     }
 
     /** The server is not reading, a request has partly arrived, or the client is not reading. */
-    boolean isStalled() {
+    private boolean isStalled() {
         return !awaitsNextRequest || !Objects.requireNonNull(call).isReady();
-    }
-
-    /** When a part of a request last arrived, or a response last filled the buffer. */
-    long progressAtNanos() {
-        return progressAtNanos;
     }
 
     Ending ending() {
@@ -110,7 +121,7 @@ final class CallWatch extends ServerStreamTracer {
     /** A close would queue behind the unread responses. gRPC resets a stream only for a context that has timed out. */
     void cancel() {
         shed = true;
-        running.remove(this);
+        buffers.release();
         Objects.requireNonNull(context).cancel(new TimeoutException("stalled while the server's buffers were full"));
     }
 
@@ -146,7 +157,7 @@ final class CallWatch extends ServerStreamTracer {
 
     @Override
     public void streamClosed(Status status) {
-        running.remove(this);
+        buffers.release();
         if (seat != null) {
             seat.leave();
         }

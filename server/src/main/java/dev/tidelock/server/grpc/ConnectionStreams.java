@@ -2,6 +2,8 @@ package dev.tidelock.server.grpc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.api.Failure;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,11 +20,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's part of the {@link StreamQuota}, on that connection's thread. gRPC keeps all of a stream until both
- * sides have closed it, so refusing one frees nothing. While the server has too many strays, a connection that has more
- * than a few is not read until they have been reset.
+ * Counts one connection's HTTP/2 streams towards the pool of connections, on that connection's thread. One that is being served
+ * has a <i>seat</i>. The others are <i>strays</i>: they were refused, have yet to say what they want, or have ended without their
+ * client closing them. gRPC keeps all of such a stream. So a connection that may not grow, and has more than a few, is not read
+ * until they have been reset.
  */
 final class ConnectionStreams extends ChannelDuplexHandler {
+    /** The most that an open stream takes while it holds nothing. */
+    static final long STREAM_BYTES = 4 << 10;
+
     private static final int FREE_STRAYS = 4;
     private static final long RETRY_MILLIS = 100;
 
@@ -38,13 +44,18 @@ final class ConnectionStreams extends ChannelDuplexHandler {
 
         /** @throws dev.tidelock.server.api.ApiException if there is none */
         void require() {
-            quota.requireSeat(seated.size());
-            take();
+            long seatedBytes = STREAM_BYTES * seated.size();
+            if (!claim.tryHold("", seatedBytes, seatedBytes + STREAM_BYTES * (1 + strays))) {
+                throw Failure.TOO_MANY.because("this connection has " + seated.size()
+                        + " streams open, the limit for what the server's heap has free");
+            }
+            seated.add(stream);
         }
 
         /** For a call that is bounded elsewhere and ends by itself, as an undeploy does. */
         void take() {
-            quota.countSeats(seated.add(stream) ? 1 : 0);
+            seated.add(stream);
+            count();
         }
 
         /** Whether the client lets nothing more of this stream be sent. Another thread may get a stale answer. */
@@ -56,7 +67,8 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         }
 
         void leave() {
-            quota.countSeats(seated.remove(stream) ? -1 : 0);
+            seated.remove(stream);
+            count();
             if (!reviewDue) {
                 reviewDue = true;
                 channel.eventLoop().execute(ConnectionStreams.this::review);
@@ -64,7 +76,7 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         }
     }
 
-    private final StreamQuota quota;
+    private final SharedPool.Claim claim;
     private final Channel channel;
     private final Set<Integer> seated = new HashSet<>(0);
 
@@ -75,8 +87,8 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     private boolean reviewDue;
     private boolean paused;
 
-    ConnectionStreams(StreamQuota quota, Channel channel) {
-        this.quota = quota;
+    ConnectionStreams(SharedPool connections, Channel channel) {
+        this.claim = connections.new Claim();
         this.channel = channel;
     }
 
@@ -119,10 +131,14 @@ final class ConnectionStreams extends ChannelDuplexHandler {
         Http2ConnectionHandler handler = channel.isActive() ? http2() : null;
         int now = handler == null ? 0 : Math.max(0, handler.connection().numActiveStreams() - seated.size());
         if (now != strays) {
-            quota.countStrays(now - strays);
             strays = now;
+            count();
         }
-        return strays > FREE_STRAYS && quota.hasTooManyStrays();
+        return strays > FREE_STRAYS && !claim.mayGrow();
+    }
+
+    private void count() {
+        claim.hold(STREAM_BYTES * (seated.size() + strays));
     }
 
     private void resetStrays() {

@@ -1,8 +1,8 @@
 package dev.tidelock.server.grpc;
 
 import dev.tidelock.client.proto.PortsGrpc;
-import dev.tidelock.cluster.Workroom;
 import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
@@ -70,8 +70,8 @@ public final class GrpcServer implements Closeable {
             Metrics metrics)
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
-        var budget = WaitingPuts.Budget.forHeap(Runtime.getRuntime().maxMemory());
-        var buffers = new CallBuffers(Runtime.getRuntime().maxMemory(), metrics);
+        MemoryPlan plan = MemoryPlan.OF_PROCESS;
+        var buffers = new CallBuffers(plan, metrics);
         var roundTrips = new RoundTrips(audience);
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
@@ -83,7 +83,7 @@ public final class GrpcServer implements Closeable {
                                     ports,
                                     relief,
                                     metrics,
-                                    new WaitingPuts(budget),
+                                    new WaitingPuts(plan.requests),
                                     buffers,
                                     network,
                                     roundTrips);
@@ -108,10 +108,8 @@ public final class GrpcServer implements Closeable {
                 .flowControlWindow(WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION)
                 .maxInboundMetadataSize(Token.HEADER_BYTES)
-                .maxInboundMessageSize(Math.clamp(
-                        Workroom.mostJsonBytes(Runtime.getRuntime().maxMemory()),
-                        2 * RequestMarshaller.REQUEST_BYTES,
-                        AdminApi.REQUEST_BYTES))
+                .maxInboundMessageSize(
+                        Math.clamp(plan.heapBytes() / 10, 2 * RequestMarshaller.REQUEST_BYTES, AdminApi.REQUEST_BYTES))
                 // The size of a compressed request would not be known before it is decoded.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

@@ -5,7 +5,7 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.model.Operation;
-import dev.tidelock.server.api.AnswerBudget;
+import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Liveness;
@@ -50,7 +50,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final Relief relief;
     private final Metrics metrics;
     private final WaitingPuts waitingPuts;
-    private final AnswerBudget.Claim room;
+    private final AnswerClaim room;
     private final RoundTrips roundTrips;
     private final EventExecutor thread;
     private final Liveness liveness;
@@ -234,7 +234,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     /** A stream's request is read before its size is known, so many streams' large ones could pile up before the shard. */
     private boolean isSwamped() {
-        return session != null && session.shardIsFull() && waitingPuts.isBudgetSpent();
+        return session != null && session.shardIsFull() && waitingPuts.isPoolShort();
     }
 
     private void serve(ShardSession shard, Batch batch) {

@@ -7,14 +7,14 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.ports.Batch;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that one stream's unanswered puts hold, counted against a budget for the whole server. A shard limits
+ * The memory that one stream's unanswered puts hold, counted towards the pool of requests. A shard limits
  * each connector, but many connectors together could still fill the heap. It belongs to the stream's thread.
  *
  * <p>Only a stream that has its client's next put is held back. Otherwise that put may lie unread behind others, and none
@@ -24,24 +24,23 @@ final class WaitingPuts {
     /** A stream may always have this much, so that blocked connectors cannot stop the others. */
     static final long ASSURED_BYTES = 256 << 10;
 
-    /** What a server's streams share. */
-    record Budget(long limitBytes, AtomicLong usedBytes) {
-        /** More would add nothing to throughput, and every collection would have to copy it. */
-        private static final long MAX_BYTES = 128 << 20;
+    /** More in the whole pool would add nothing to throughput, and every collection would have to copy it. */
+    private static final long USEFUL_BYTES = 128 << 20;
 
-        static Budget forHeap(long heapBytes) {
-            return new Budget(Math.min(heapBytes / 16, MAX_BYTES), new AtomicLong());
-        }
-    }
+    /** The pool hears only of changes of this size, so that ordinary requests take no lock. */
+    private static final long STRIDE_BYTES = 128 << 10;
 
-    private final Budget budget;
+    private final SharedPool requests;
+    private final SharedPool.Claim claim;
     private final NavigableMap<Long, Long> bytesByLastSeq = new TreeMap<>();
     private final RangeSet<Long> unanswered = TreeRangeSet.create();
     private long nextSeq;
     private long bytes;
+    private long claimedBytes;
 
-    WaitingPuts(Budget budget) {
-        this.budget = budget;
+    WaitingPuts(SharedPool requests) {
+        this.requests = requests;
+        this.claim = requests.new Claim();
     }
 
     /** Counts a request's puts until the last of them is answered. */
@@ -85,11 +84,14 @@ final class WaitingPuts {
     }
 
     boolean hasRoom() {
-        return bytes <= ASSURED_BYTES || !isBudgetSpent() || lacksNextPut();
+        return bytes <= ASSURED_BYTES
+                || !isPoolShort()
+                || lacksNextPut()
+                || (requests.usedBytes() <= USEFUL_BYTES && claim.mayGrow());
     }
 
-    boolean isBudgetSpent() {
-        return budget.usedBytes().get() > budget.limitBytes();
+    boolean isPoolShort() {
+        return requests.usedBytes() > USEFUL_BYTES || !requests.isAmple();
     }
 
     /** Until the session has opened, the next seq is not known. */
@@ -107,6 +109,9 @@ final class WaitingPuts {
 
     private void change(long byBytes) {
         bytes += byBytes;
-        budget.usedBytes().addAndGet(byBytes);
+        if (Math.abs(bytes - claimedBytes) >= STRIDE_BYTES || (bytes == 0 && claimedBytes > 0)) {
+            claimedBytes = bytes;
+            claim.hold(bytes);
+        }
     }
 }

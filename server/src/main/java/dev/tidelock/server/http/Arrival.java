@@ -1,6 +1,8 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
@@ -14,7 +16,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
 final class Arrival {
-    private final BodyBudget.Body room;
+    /** So that large puts which wait cannot shut out the takes that would release them. */
+    static final int FREE_BYTES = 4 << 10;
+
+    /** Less than this is no progress. */
+    private static final int STRIDE_BYTES = 64 << 10;
+
+    /** It has the body until that is acted on. */
+    private final SharedPool.Claim room;
+
+    private boolean counted;
     private Endpoint endpoint;
     private ByteString body = ByteString.EMPTY;
     private boolean complete;
@@ -22,7 +33,7 @@ final class Arrival {
 
     /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
     Arrival(HttpRequest head, Routes routes, EventExecutor thread, Runnable onShed) {
-        room = routes.budget.body(() -> thread.execute(() -> {
+        room = MemoryPlan.OF_PROCESS.requests.new Claim(() -> thread.execute(() -> {
             endpoint = turnDown(shortage());
             onShed.run();
         }));
@@ -43,9 +54,7 @@ final class Arrival {
             requireWellFormed(piece);
             int bytes = piece.content().readableBytes();
             requireAtMost((long) body.size() + bytes);
-            if (!room.tryGrow(body.size() + bytes)) {
-                throw shortage();
-            }
+            requireRoom(body.size() + bytes);
             body = body.concat(ByteString.copyFrom(piece.content().nioBuffer()));
             if (piece instanceof LastHttpContent) {
                 complete = true;
@@ -66,9 +75,10 @@ final class Arrival {
 
     CompletableFuture<? extends Reply> answer(Asker asker) {
         try {
-            if (!room.tryKeep()) {
+            if (counted && !room.keep()) {
                 throw shortage();
             }
+            releaseRoom();
             return endpoint.handler().answer(body, asker);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
@@ -76,8 +86,28 @@ final class Arrival {
     }
 
     void release() {
-        room.release();
+        releaseRoom();
         body = ByteString.EMPTY;
+    }
+
+    private void requireRoom(int bytes) {
+        if (bytes <= FREE_BYTES) {
+            return;
+        }
+        if (!counted || bytes / STRIDE_BYTES > body.size() / STRIDE_BYTES) {
+            room.awaitClient();
+        }
+        counted = true;
+        if (!room.tryHold("", 0, bytes)) {
+            throw shortage();
+        }
+    }
+
+    private void releaseRoom() {
+        if (counted) {
+            counted = false;
+            room.release();
+        }
     }
 
     private static ApiException shortage() {

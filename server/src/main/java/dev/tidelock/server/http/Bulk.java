@@ -1,5 +1,6 @@
 package dev.tidelock.server.http;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.security.Token;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +19,7 @@ final class Bulk extends ChannelInboundHandlerAdapter {
     private static final int PIPELINED_BYTES = 4 << 10;
 
     private final Connections connections;
+    private final SharedPool.Claim claim;
     private final IntSupplier requests;
     private int undecodedBytes;
     private int longestHeadBytes;
@@ -25,6 +27,7 @@ final class Bulk extends ChannelInboundHandlerAdapter {
 
     Bulk(Connections connections, IntSupplier requests) {
         this.connections = connections;
+        this.claim = connections.newClaim();
         this.requests = requests;
     }
 
@@ -64,7 +67,10 @@ final class Bulk extends ChannelInboundHandlerAdapter {
         if (wanted == places) {
             return;
         }
-        if (connections.resize(wanted - places)) {
+        if (wanted < places) {
+            claim.hold(wanted * Connections.PLACE_BYTES);
+            places = wanted;
+        } else if (connections.tryHold(claim, wanted * Connections.PLACE_BYTES)) {
             places = wanted;
         } else {
             var _ = context.close();

@@ -1,7 +1,9 @@
 package dev.tidelock.server.http;
 
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.api.Outlet;
@@ -60,9 +62,11 @@ public final class HttpServer implements Closeable {
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
                         var outlet = new Outlet();
-                        var asker = new Asker(channel.eventLoop(), routes.answers.claim(outlet, () -> true, () -> {
-                            var _ = channel.close();
-                        }));
+                        var asker = new Asker(
+                                channel.eventLoop(),
+                                new AnswerClaim(MemoryPlan.OF_PROCESS.answers, outlet, () -> true, () -> {
+                                    var _ = channel.close();
+                                }));
                         channel.pipeline().addLast(outlet);
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc()));

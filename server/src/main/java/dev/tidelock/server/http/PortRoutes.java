@@ -10,6 +10,8 @@ import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.Asker;
@@ -45,7 +47,6 @@ final class PortRoutes {
             "forget", new Method(Call::forget));
 
     private final Forwarder forwarder;
-    private final BodyBudget budget;
 
     private record Method(Function<Call, CompletableFuture<Reply>> body, List<String> fields) {
         Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {
@@ -60,8 +61,7 @@ final class PortRoutes {
 
     record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
 
-    PortRoutes(Forwarder forwarder, BodyBudget budget) {
-        this.budget = budget;
+    PortRoutes(Forwarder forwarder) {
         this.forwarder = forwarder;
     }
 
@@ -73,17 +73,23 @@ final class PortRoutes {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
-        int bytes = body.size();
-        if (!budget.tryWait(connector, bytes)) {
+        Call call = new Call(forwarder, fields, pass, asker);
+        if (body.size() <= Arrival.FREE_BYTES) {
+            return method.body().apply(call);
+        }
+        // All that wait at a connector count as one holder, since they wait for the same readers.
+        SharedPool requests = MemoryPlan.OF_PROCESS.requests;
+        SharedPool.Claim room = requests.new Claim();
+        if (!room.tryHold(connector, requests.bytesOf(connector), body.size())) {
             throw Failure.TOO_MANY.because(
                     "this server holds too many requests for the connector; send it again later");
         }
         try {
-            CompletableFuture<Reply> reply = method.body().apply(new Call(forwarder, fields, pass, asker));
-            var _ = reply.whenComplete((_, _) -> budget.endWait(connector, bytes));
+            CompletableFuture<Reply> reply = method.body().apply(call);
+            var _ = reply.whenComplete((_, _) -> room.release());
             return reply;
         } catch (RuntimeException e) {
-            budget.endWait(connector, bytes);
+            room.release();
             throw e;
         }
     }

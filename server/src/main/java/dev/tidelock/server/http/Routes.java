@@ -6,7 +6,6 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
-import dev.tidelock.server.api.AnswerBudget;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
@@ -28,12 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
-
-    /** A waiting put holds its body, its value and a copy on its way to the leader. */
-    final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 10, System::nanoTime);
-
-    /** An answer is copied a few times on its way. */
-    final AnswerBudget answers = new AnswerBudget(Runtime.getRuntime().maxMemory() / 16);
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
@@ -69,7 +62,7 @@ public final class Routes {
                                 () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
                                 Thread::startVirtualThread)));
 
-        var ports = new PortRoutes(forwarder, budget);
+        var ports = new PortRoutes(forwarder);
         for (String name : PortRoutes.methods()) {
             guarded(
                     "/v1/" + name,

@@ -2,13 +2,14 @@ package dev.tidelock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
-    private final Connections connections = new Connections(() -> 2);
+    private final Connections connections = new Connections(new SharedPool(() -> 1 << 20), 2);
     private final EmbeddedChannel listening = new EmbeddedChannel(connections);
     private final EmbeddedChannel first = connect();
     private final EmbeddedChannel second = connect();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.metrics.Metrics;
 import io.grpc.Metadata;
@@ -47,6 +48,9 @@ class ConnectionStreamsTest {
     private static final int SETTINGS = 4;
 
     private final EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    /** Three quarters of its pool of connections are that many seats. */
+    private final MemoryPlan plan = new MemoryPlan(2_570_000);
+
     private final Semaphore served = new Semaphore(0);
     private final Server server = start();
 
@@ -79,7 +83,7 @@ class ConnectionStreamsTest {
     }
 
     private Server start() throws IOException {
-        var buffers = new CallBuffers(SEATS * (16L << 10), new Metrics(List::of, () -> true));
+        var buffers = new CallBuffers(plan, new Metrics(List::of, () -> true));
         var builder = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .bossEventLoopGroup(thread)
                 .workerEventLoopGroup(thread)

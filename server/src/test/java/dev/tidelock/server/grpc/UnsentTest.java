@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.memory.SharedPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +16,7 @@ class UnsentTest {
             .addAllNotCompleted(Collections.nCopies(8192, NotCompleted.getDefaultInstance()))
             .build();
 
-    private final Unsent.Budget budget = new Unsent.Budget(16 * (4 << 20));
+    private final SharedPool budget = new SharedPool(() -> 4 << 20);
     private final List<String> shed = new ArrayList<>();
     private final Unsent slow = new Unsent(budget, () -> shed.add("slow"));
     private final Unsent stalled = new Unsent(budget, () -> shed.add("stalled"));

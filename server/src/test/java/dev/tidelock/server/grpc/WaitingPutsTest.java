@@ -8,19 +8,22 @@ import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
+import dev.tidelock.cluster.memory.SharedPool;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WaitingPutsTest {
-    private final WaitingPuts.Budget budget = WaitingPuts.Budget.forHeap(16 << 20);
+    private static final long MEBIBYTE = 1 << 20;
+
+    private final SharedPool budget = new SharedPool(() -> 4 * MEBIBYTE / 3 + 4);
     private final WaitingPuts greedy = new WaitingPuts(budget);
     private final WaitingPuts modest = new WaitingPuts(budget);
 
     @Test
     void pastTheBudgetOnlyStreamsThatHoldMuchAreHeldBackUntilTheyAreAnswered() {
-        greedy.add(puts(10), budget.limitBytes());
+        greedy.add(puts(10), MEBIBYTE);
         assertThat(greedy.hasRoom()).isTrue();
-        greedy.add(puts(11), budget.limitBytes());
+        greedy.add(puts(11), MEBIBYTE);
         modest.add(puts(1), WaitingPuts.ASSURED_BYTES);
         assertThat(modest.hasRoom()).isTrue();
 
@@ -32,7 +35,7 @@ class WaitingPutsTest {
                 .addNotCompleted(NotCompleted.newBuilder().setSeq(11).setUnknown("timeout"))
                 .build());
         assertThat(greedy.hasRoom()).isTrue();
-        assertThat(budget.usedBytes()).hasValue(WaitingPuts.ASSURED_BYTES);
+        assertThat(budget.usedBytes()).isEqualTo(WaitingPuts.ASSURED_BYTES);
     }
 
     @Test
@@ -42,7 +45,7 @@ class WaitingPutsTest {
                 .build());
         greedy.add(puts(1), 10);
         greedy.add(puts(2), 10);
-        greedy.add(puts(3), 2 * budget.limitBytes());
+        greedy.add(puts(3), 2 * MEBIBYTE);
         greedy.answered(Response.newBuilder()
                 .addNotCompleted(NotCompleted.newBuilder().setSeq(2).setUnknown("an earlier seq is still waiting"))
                 .build());

@@ -2,6 +2,7 @@ package dev.tidelock.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.Connections;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BulkTest {
-    private final Connections connections = new Connections(() -> 10);
+    private final Connections connections = withPlaces(10);
 
     @ParameterizedTest
     @CsvSource({"30000, 1", "100, 16"})
@@ -42,10 +43,16 @@ class BulkTest {
 
     @Test
     void whatTheDecoderDropsKeepsNobodyOut() {
-        var many = new Connections(() -> 1000);
+        var many = withPlaces(1000);
 
         assertThat(receive(new Bulk(many, () -> 1), 4_000_000).isOpen()).isTrue();
-        assertThat(many.resize(900)).isTrue();
+        assertThat(many.tryHold(many.newClaim(), 850 * Connections.PLACE_BYTES)).isTrue();
+    }
+
+    private static Connections withPlaces(int free) {
+        var made = new Connections(new SharedPool(() -> (1 + free) * Connections.PLACE_BYTES), 1);
+        new EmbeddedChannel(made).writeInbound(new EmbeddedChannel());
+        return made;
     }
 
     private static EmbeddedChannel receive(Bulk bulk, int bytes) {

@@ -2,34 +2,35 @@ package dev.tidelock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.memory.SharedPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-class AnswerBudgetTest {
+class AnswerClaimTest {
     private static final int LARGE = 2_000_000;
 
     private long nowNanos = System.nanoTime();
-    private final AnswerBudget budget = new AnswerBudget(50 * LARGE, () -> nowNanos);
+    private final SharedPool budget = new SharedPool(() -> 50 * LARGE, () -> nowNanos);
     private final List<Outlet> shed = new ArrayList<>();
 
     @Test
     void oneConnectionLeavesRoomForAnotherAtTheSameConnector() {
         var frozen = new Outlet();
-        assertThat(hoard("topic", () -> frozen)).hasSize(17);
+        assertThat(hoard("topic", () -> frozen)).hasSize(37);
         assertThat(claim(frozen).tryHold("orders", LARGE)).isFalse();
         assertThat(claim(new Outlet()).tryHold("topic", LARGE)).isTrue();
     }
 
     @Test
     void oneConnectorLeavesRoomForAnother() {
-        List<AnswerBudget.Claim> held = hoard("topic", Outlet::new);
-        assertThat(held).hasSize(25);
+        List<AnswerClaim> held = hoard("topic", Outlet::new);
+        assertThat(held).hasSize(43);
         assertThat(claim(new Outlet()).tryHold("orders", LARGE)).isTrue();
-        held.forEach(AnswerBudget.Claim::release);
-        assertThat(hoard("topic", Outlet::new)).hasSize(24);
+        held.forEach(AnswerClaim::release);
+        assertThat(hoard("topic", Outlet::new)).hasSize(42);
     }
 
     @Test
@@ -58,15 +59,14 @@ class AnswerBudgetTest {
             assertThat(shed).isEqualTo(seconds == 1 ? List.of() : List.of(frozen));
             nowNanos += TimeUnit.SECONDS.toNanos(1);
             slow.movedAtNanos = nowNanos;
-            assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isFalse();
-        }
-        assertThat(shed).containsExactly(frozen, slow);
+            assertThat(claim(new Outlet()).tryHold("orders", 40 * LARGE)).isEqualTo(seconds == 60); }
+assertThat(shed).containsExactly(frozen, slow);
     }
 
     @Test
     void anAnswerThatWaitsOnlyForItsConnectionIsShedOnlyIfThatStopsAndAnotherNeedsTheRoom() {
         var slow = new Outlet();
-        budget.claim(slow, () -> false, () -> shed.add(slow)).startWriting(40 * LARGE);
+        new AnswerClaim(budget, slow, () -> false, () -> shed.add(slow)).startWriting(40 * LARGE);
         for (int seconds = 1; seconds <= 600; seconds++) {
             nowNanos += TimeUnit.SECONDS.toNanos(1);
             slow.movedAtNanos = nowNanos;
@@ -77,16 +77,16 @@ class AnswerBudgetTest {
         assertThat(shed).isEmpty();
 
         nowNanos += TimeUnit.SECONDS.toNanos(1);
-        assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isFalse();
-        assertThat(shed).containsExactly(slow);
+        assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isTrue();
+assertThat(shed).containsExactly(slow);
     }
 
-    private AnswerBudget.Claim claim(Outlet outlet) {
-        return budget.claim(outlet, () -> true, () -> shed.add(outlet));
+    private AnswerClaim claim(Outlet outlet) {
+        return new AnswerClaim(budget, outlet, () -> true, () -> shed.add(outlet));
     }
 
-    private List<AnswerBudget.Claim> hoard(String connector, Supplier<Outlet> outlets) {
-        List<AnswerBudget.Claim> held = new ArrayList<>();
+    private List<AnswerClaim> hoard(String connector, Supplier<Outlet> outlets) {
+        List<AnswerClaim> held = new ArrayList<>();
         for (var claim = claim(outlets.get()); claim.tryHold(connector, LARGE); claim = claim(outlets.get())) {
             held.add(claim);
         }
