@@ -55,6 +55,7 @@ final class Pager {
     private final Items items;
     private final Chore review;
     private final Chore retry;
+private final ChunkMerger merger;
 
     /** In the order of their items. */
     private final Deque<Write> writes = new ArrayDeque<>();
@@ -74,7 +75,8 @@ final class Pager {
         this.items = end.store.items();
         this.review = new Chore(part.context.sweeping::add, this::review);
         this.retry = new Chore(part.context.timers.afterMillis(RETRY_MILLIS), review::schedule);
-        this.readAhead = new ReadAhead(end, review);
+        this.merger = new ChunkMerger(end);
+this.readAhead = new ReadAhead(end, review);
     }
 
     /** Items have come or gone. */
@@ -190,6 +192,7 @@ final class Pager {
                 readAhead.keep(write.first, write.values);
             }
             end.paged();
+if (write.heapBytes < part.context.host.chunks().chunkBytes()) { merger.review(); }
         }
     }
 }

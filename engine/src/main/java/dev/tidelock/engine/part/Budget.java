@@ -45,7 +45,13 @@ public final class Budget {
         /** Items of chunks that have been read, or are being read. */
         LOADED_ITEMS(4),
 
-        CHUNK_LISTS(1),
+        /** Small chunks that are being joined. That can wait, so it borrows nothing. */
+MERGES(2),
+
+/** They bound the backlogs, so the other pools make way for them. */
+CHUNK_LISTS(0),
+
+
         KEPT_TAKES(4),
 
         /** Lanes, and outcomes of puts. */
@@ -188,7 +194,12 @@ public final class Budget {
 
     private long limitBytes(Kind kind) {
         long othersBytes = borrowedBytes - borrowedBytes(kind, pool(kind));
-        return assuredBytes(kind) + Math.max(0, limitBytes / SHARES * COMMON_SHARES - othersBytes);
+        long commonBytes = limitBytes / SHARES * COMMON_SHARES;
+        return assuredBytes(kind) + switch (kind) {
+            case MERGES -> 0;
+            case CHUNK_LISTS -> commonBytes;
+            default -> Math.max(0, commonBytes - othersBytes);
+        };
     }
 
     private long assuredBytes(Kind kind) {

@@ -59,12 +59,13 @@ public final class Format {
     static final int SAVE_AT = 39;
     static final int SEAL = 41;
     static final int APPEND_CHUNK = 42;
-    static final int STAMP = 50;
+static final int STAMP = 50;
     static final int TAKE_SEALED = 51;
     static final int TAKE_FROM_SAME_CHUNK = 52;
     static final int SEAL_OUTCOMES = 53;
     static final int APPEND_OUTCOMES = 54;
     static final int ORPHAN_WITH_CHUNKS = 55;
+    static final int UNSEAL = 56;
 
     // Only in the snapshots of restored shards, from version 5 on.
     static final int SKIP_TERMS = 40;

@@ -236,7 +236,8 @@ public final class PartStore {
                 ends.get(page.end()).generations().former().set(page);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Stamp stamp -> ends.get(stamp.end()).items().stamp(stamp.newer(), stamp.epochMillis());
-            case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
+            case Effect.Unseal unseal -> ends.get(unseal.end()).items().unseal(unseal.first(), unseal.items());
+case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
             case Effect.AppendChunk append ->
                 ends.get(append.end()).items().add(append.chunk(), append.skip(), append.count());
             case Effect.Orphan orphan -> orphans.add(orphan);

@@ -98,7 +98,8 @@ public final class RecordReader {
             case Format.TIME -> new Effect.Time(number());
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
-            case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
+            case Format.UNSEAL -> new Effect.Unseal(end(), number(), list(() -> requireNonNull(value())));
+case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
             case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());

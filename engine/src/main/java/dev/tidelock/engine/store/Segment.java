@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Chunk;
@@ -56,7 +57,10 @@ public final class Segment {
         return chunk().itemBytes() + chunk().count() * Items.OVERHEAD_BYTES;
     }
 
-    /** Of one that is not loose. */
+    /** Its own items among all those of its chunk. */
+public List<Value> ownOf(List<Value> all) { return all.subList(Math.toIntExact(start() - origin), Math.toIntExact(end - origin)); }
+
+/** Of one that is not loose. */
     public Chunk chunk() {
         return requireNonNull(chunk);
     }

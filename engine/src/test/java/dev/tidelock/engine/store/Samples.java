@@ -68,6 +68,8 @@ final class Samples {
                 new Effect.Append(POP, ORDER),
                 new Effect.Append(POP, BYTES),
                 new Effect.Seal(POP, 0, chunk),
+new Effect.Unseal(POP, 0, sealed),
+new Effect.Seal(POP, 0, chunk),
                 new Effect.AppendChunk(POP, chunk, 1, 1),
                 new Effect.Stamp(POP, 1, 1_800_000_000_000L),
                 new Effect.AddClient(OUT, 20, "hoarder", 4),

@@ -53,14 +53,15 @@ class EvictionTest {
             return each(count, index -> cluster.open(port + "[" + index + "]"));
         }
 
-        /** Gives the items to all the writers in turn. */
+        /** Gives the items to all the writers in turn, as objects that buffers cannot share. */
         void fill(List<Service> writers, List<Value> items) {
             for (Value item : items) {
                 int seq = writers.getFirst().completions() + 1;
-                // A put that finds no room to wait is rejected.
+                writers.forEach(writer -> writer.session.done(seq - 1));
+// A put that finds no room to wait is rejected.
                 Runnable repeat = () -> writers.stream()
                         .filter(writer -> writer.completions() < seq)
-                        .forEach(writer -> writer.session.put(seq, item, Session.NO_TIMEOUT));
+                        .forEach(writer -> writer.session.put(seq, new Value(item.bytes(), false), Session.NO_TIMEOUT));
                 repeat.run();
                 until(() -> completions(writers) >= seq * writers.size(), () -> {
                     if (cluster.millis() % 20 == 0) {
@@ -93,7 +94,20 @@ class EvictionTest {
     }
 
     @Test
-    void largeFirstItemsAreNotReadUntilSomebodyAsks() {
+void smallChunksAreJoinedSoThatTheirListsDoNotFillTheShard() throws IOException {
+Shard shard = new Shard(row(100, "fifo<1000>(in[i], out[i])"), "");
+shard.cluster.host(0).engine.admin().limitMemory(2 * MEBIBYTE, 0);
+List<Value> items = items(100, 4000);
+shard.fill(shard.open("in", 100), items);
+assertThat(shard.cluster.count("chunks_merged")).isGreaterThan(100);
+shard.restart();
+
+List<Service> readers = shard.open("out", 100);
+shard.drain(readers, items.size());
+assertThat(readers).allMatch(reader -> reader.taken.equals(items));
+}
+
+@Test void largeFirstItemsAreNotReadUntilSomebodyAsks() {
         Shard shard = new Shard(row(50, "fifo1(in[i], out[i])"), "");
         shard.fill(shard.open("in", 50), items(1, MEBIBYTE));
         shard.run(3000);

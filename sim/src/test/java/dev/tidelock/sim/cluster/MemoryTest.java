@@ -368,7 +368,7 @@ class MemoryTest {
     void clientsAreTurnedAwayOnceTheirLanesFillTheShard() {
         Lockstep cluster = limited("(in, out) { sync(in, out) }", "");
         List<Service> clients = each(30_000, index -> cluster.open("in", "client-" + index));
-        assertThat(clients.get(9000).hears()).isEmpty();
+        assertThat(clients.get(8500).hears()).isEmpty();
         assertThat(clients.getLast().hears()).containsExactly("TOO_MANY");
 
         clients.subList(0, 5000).forEach(client -> client.session.forget());
