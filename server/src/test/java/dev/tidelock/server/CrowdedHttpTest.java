@@ -42,8 +42,8 @@ class CrowdedHttpTest {
             network.threads().forEach(thread -> thread.submit(() -> {}).syncUninterruptibly());
 
             var rival = network.connections().newClaim();
-var _ = network.connections().tryHold(rival, Long.MAX_VALUE / 16);
-rival.release();
+            var _ = network.connections().tryHold(rival, Long.MAX_VALUE / 16);
+            rival.release();
 
             assertThat(client.getInputStream().readAllBytes())
                     .asString(US_ASCII)

@@ -1,8 +1,5 @@
 package dev.tidelock.cluster.admin;
 
-import dev.tidelock.cluster.catalog.Footprint;
-import dev.tidelock.cluster.memory.WorkPool;
-import dev.tidelock.cluster.memory.MemoryPlan;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
@@ -24,6 +21,7 @@ import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Adoption;
@@ -32,6 +30,8 @@ import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.control.Quarantine;
 import dev.tidelock.cluster.load.Ranking;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -196,7 +196,10 @@ public final class AdminDesk implements ClusterAdmin {
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
-        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toSurvey(catalog), () -> status(look, deployments, request.connector() != null));
+        return MemoryPlan.OF_PROCESS.work.run(
+                WorkPool.Task.QUESTION,
+                Footprint.toSurvey(catalog),
+                () -> status(look, deployments, request.connector() != null));
     }
 
     private Status.Reply status(Look look, List<Deployment> deployments, boolean inDetail) {
@@ -255,14 +258,20 @@ public final class AdminDesk implements ClusterAdmin {
     public Inspect.Reply inspect(Inspect request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toDescribe(deployment.layout()), () -> inspector.inspect(deployment, request, look.unconfirmed()));
+        return MemoryPlan.OF_PROCESS.work.run(
+                WorkPool.Task.QUESTION,
+                Footprint.toDescribe(deployment.layout()),
+                () -> inspector.inspect(deployment, request, look.unconfirmed()));
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Footprint.toDescribe(deployment.layout()), () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
+        return MemoryPlan.OF_PROCESS.work.run(
+                WorkPool.Task.QUESTION,
+                Footprint.toDescribe(deployment.layout()),
+                () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
     }
 
     @Override

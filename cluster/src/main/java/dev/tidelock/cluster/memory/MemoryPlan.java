@@ -1,19 +1,19 @@
 package dev.tidelock.cluster.memory;
 
-import dev.tidelock.cluster.rpc.Waiting;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import com.google.common.base.Suppliers;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Waiting;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,7 +30,7 @@ public final class MemoryPlan {
             new MemoryPlan(Runtime.getRuntime().maxMemory());
 
     private static final int SHARES = 32;
-private static final long WEIGH_EVERY_MILLIS = 200;
+    private static final long WEIGH_EVERY_MILLIS = 200;
     private static final long IDLE_SERVER_BYTES = 24 << 20;
     private static final long LARGEST_EVALUATION_BYTES = 128 << 20;
 
@@ -88,7 +88,8 @@ private static final long WEIGH_EVERY_MILLIS = 200;
     private final long heapBytes;
     private final Set<Shards> watched = ConcurrentHashMap.newKeySet();
     private final Supplier<Future<?>> weighing = Suppliers.memoizeWithExpiration(
-            () -> CompletableFuture.runAsync(this::weighQueues, Thread::startVirtualThread), Duration.ofMillis(WEIGH_EVERY_MILLIS));
+            () -> CompletableFuture.runAsync(this::weighQueues, Thread::startVirtualThread),
+            Duration.ofMillis(WEIGH_EVERY_MILLIS));
 
     private volatile long queueBytes;
     private volatile long definitionBytes;
@@ -191,8 +192,10 @@ private static final long WEIGH_EVERY_MILLIS = 200;
     private long usedBytes(Use use) {
         return switch (use) {
             case QUEUES -> {
-// A copy that is being restored answers only afterwards.
-var _ = Waiting.done(weighing.get(), Duration.ofMillis(WEIGH_EVERY_MILLIS)); yield queueBytes; }
+                // A copy that is being restored answers only afterwards.
+                var _ = Waiting.done(weighing.get(), Duration.ofMillis(WEIGH_EVERY_MILLIS));
+                yield queueBytes;
+            }
             case CONNECTIONS -> connections.usedBytes();
             case REQUESTS -> requests.usedBytes();
             case ANSWERS -> answers.usedBytes();
@@ -200,9 +203,13 @@ var _ = Waiting.done(weighing.get(), Duration.ofMillis(WEIGH_EVERY_MILLIS)); yie
         };
     }
 
-    private void weighQueues() { queueBytes = watched.stream().mapToLong(shards -> shards.heldBytes().getAsLong()).sum(); }
+    private void weighQueues() {
+        queueBytes = watched.stream()
+                .mapToLong(shards -> shards.heldBytes().getAsLong())
+                .sum();
+    }
 
-private long limitBytes(Use use) {
+    private long limitBytes(Use use) {
         long shareBytes = shareBytes(use, definitionBytes);
         return Math.max(shareBytes / use.keptPart, shareBytes - lentBytes.getOrDefault(use, 0L));
     }

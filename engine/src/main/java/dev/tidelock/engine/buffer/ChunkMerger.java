@@ -45,9 +45,10 @@ final class ChunkMerger {
         }
         List<Segment> newestFirst = items.lastUnloaded(CHUNKS_SEARCHED);
         Account.Use lists = part.account.of(Budget.Kind.CHUNK_LISTS);
-boolean urgent = !lists.allows(lists.bytes());
-for (int skipped = 0; skipped < newestFirst.size() && !busy; skipped++) {
-            tryRun(newestFirst.subList(skipped, newestFirst.size()), urgent); }
+        boolean urgent = !lists.allows(lists.bytes());
+        for (int skipped = 0; skipped < newestFirst.size() && !busy; skipped++) {
+            tryRun(newestFirst.subList(skipped, newestFirst.size()), urgent);
+        }
     }
 
     /** Unless it is urgent, a chunk joins only later ones that are half as large together. So no item is written often. */
@@ -65,7 +66,8 @@ for (int skipped = 0; skipped < newestFirst.size() && !busy; skipped++) {
         }
         if (count >= (urgent ? 2 : CHUNKS_IN_A_RUN)) {
             busy = true;
-            memory.reserve(bytes, new Run(List.copyOf(newestFirst.subList(0, count).reversed()), bytes)::readNext);
+            memory.reserve(
+                    bytes, new Run(List.copyOf(newestFirst.subList(0, count).reversed()), bytes)::readNext);
         }
     }
 
@@ -89,13 +91,16 @@ for (int skipped = 0; skipped < newestFirst.size() && !busy; skipped++) {
                 part.context.host.chunks().write(values, this::written, this::end);
             } else {
                 Segment segment = segments.get(next++);
-                part.context.host.chunks().read(
-                        segment.chunk(),
-                        all -> {
-                            values.addAll(segment.ownOf(all));
-                            readNext();
-                        },
-                        this::end);
+                part.context
+                        .host
+                        .chunks()
+                        .read(
+                                segment.chunk(),
+                                all -> {
+                                    values.addAll(segment.ownOf(all));
+                                    readNext();
+                                },
+                                this::end);
             }
         }
 

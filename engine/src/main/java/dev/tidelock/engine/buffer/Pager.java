@@ -55,7 +55,7 @@ final class Pager {
     private final Items items;
     private final Chore review;
     private final Chore retry;
-private final ChunkMerger merger;
+    private final ChunkMerger merger;
 
     /** In the order of their items. */
     private final Deque<Write> writes = new ArrayDeque<>();
@@ -76,7 +76,7 @@ private final ChunkMerger merger;
         this.review = new Chore(part.context.sweeping::add, this::review);
         this.retry = new Chore(part.context.timers.afterMillis(RETRY_MILLIS), review::schedule);
         this.merger = new ChunkMerger(end);
-this.readAhead = new ReadAhead(end, review);
+        this.readAhead = new ReadAhead(end, review);
     }
 
     /** Items have come or gone. */
@@ -192,7 +192,9 @@ this.readAhead = new ReadAhead(end, review);
                 readAhead.keep(write.first, write.values);
             }
             end.paged();
-if (write.heapBytes < part.context.host.chunks().chunkBytes()) { merger.review(); }
+            if (write.heapBytes < part.context.host.chunks().chunkBytes()) {
+                merger.review();
+            }
         }
     }
 }

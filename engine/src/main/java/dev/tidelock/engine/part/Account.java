@@ -173,6 +173,7 @@ public final class Account {
                 budget.scheduleRelief();
             } else {
                 budget.heldBack.remove(occupant);
+                wasClosed = false;
             }
         }
 

@@ -46,11 +46,10 @@ public final class Budget {
         LOADED_ITEMS(4),
 
         /** Small chunks that are being joined. That can wait, so it borrows nothing. */
-MERGES(2),
+        MERGES(2),
 
-/** They bound the backlogs, so the other pools make way for them. */
-CHUNK_LISTS(0),
-
+        /** They bound the backlogs, so the other pools make way for them. */
+        CHUNK_LISTS(0),
 
         KEPT_TAKES(4),
 
@@ -195,11 +194,12 @@ CHUNK_LISTS(0),
     private long limitBytes(Kind kind) {
         long othersBytes = borrowedBytes - borrowedBytes(kind, pool(kind));
         long commonBytes = limitBytes / SHARES * COMMON_SHARES;
-        return assuredBytes(kind) + switch (kind) {
-            case MERGES -> 0;
-            case CHUNK_LISTS -> commonBytes;
-            default -> Math.max(0, commonBytes - othersBytes);
-        };
+        return assuredBytes(kind)
+                + switch (kind) {
+                    case MERGES -> 0;
+                    case CHUNK_LISTS -> commonBytes;
+                    default -> Math.max(0, commonBytes - othersBytes);
+                };
     }
 
     private long assuredBytes(Kind kind) {

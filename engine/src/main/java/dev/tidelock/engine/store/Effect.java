@@ -161,8 +161,8 @@ public sealed interface Effect {
     /** The items of a buffer's tail from {@code first} on become this chunk, which each copy writes from its own memory. */
     record Seal(int end, long first, Chunk chunk) implements Effect {}
 
-/** Makes the items of some of a buffer's chunks loose again, so that a {@link Seal} can make one chunk of them. */
-record Unseal(int end, long first, List<Value> items) implements Effect {}
+    /** Makes the items of some of a buffer's chunks loose again, so that a {@link Seal} can make one chunk of them. */
+    record Unseal(int end, long first, List<Value> items) implements Effect {}
 
     /** Adds {@code count} of a chunk's items to a buffer, leaving out the first {@code skip}. The file must come by another way. */
     record AppendChunk(int end, Chunk chunk, int skip, int count) implements Effect {

@@ -59,7 +59,7 @@ public final class Format {
     static final int SAVE_AT = 39;
     static final int SEAL = 41;
     static final int APPEND_CHUNK = 42;
-static final int STAMP = 50;
+    static final int STAMP = 50;
     static final int TAKE_SEALED = 51;
     static final int TAKE_FROM_SAME_CHUNK = 52;
     static final int SEAL_OUTCOMES = 53;

@@ -94,12 +94,17 @@ public final class Items {
     }
 
     /** The last so many segments, the newest first, as far as they are of chunks that the reader has not reached. */
-public List<Segment> lastUnloaded(int most) {
-long loadedEnd = loadedEnd();
-return segments == null ? List.of() : segments.reversed().stream().limit(most).takeWhile(segment -> !segment.isLoose() && segment.start() > loadedEnd).toList();
-}
+    public List<Segment> lastUnloaded(int most) {
+        long loadedEnd = loadedEnd();
+        return segments == null
+                ? List.of()
+                : segments.reversed().stream()
+                        .limit(most)
+                        .takeWhile(segment -> !segment.isLoose() && segment.start() > loadedEnd)
+                        .toList();
+    }
 
-public int segmentCount() {
+    public int segmentCount() {
         return segments == null ? 0 : segments.size();
     }
 
@@ -295,27 +300,32 @@ public int segmentCount() {
     }
 
     /** The items must be all those of some segments of chunks. */
-void unseal(long first, List<Value> items) {
-Segment loose = new Segment(first, first + items.size(), first, null);
-Deque<Segment> kept = new ArrayDeque<>(segmentCount());
-long next = first;
-for (Segment segment : segments()) {
-if (segment.start() != next || segment.end > loose.end || segment.isLoose()) {
-kept.add(segment);
-continue;
-}
-next = segment.end;
-// A read of it that is under way then loads nothing.
-dropFrom(segment, segment.end);
-chunkBytes -= segment.chunk().itemBytes();
-if (next == loose.end) { kept.add(loose); }
-}
-checkArgument(next == loose.end, "%s to %s are not whole chunks", first, loose.end);
-segments = kept;
-for (Value item : items) { addTo(loose, item); looseBytes += item.size(); }
-}
+    void unseal(long first, List<Value> items) {
+        Segment loose = new Segment(first, first + items.size(), first, null);
+        Deque<Segment> kept = new ArrayDeque<>(segmentCount());
+        long next = first;
+        for (Segment segment : segments()) {
+            if (segment.start() != next || segment.end > loose.end || segment.isLoose()) {
+                kept.add(segment);
+                continue;
+            }
+            next = segment.end;
+            // A read of it that is under way then loads nothing.
+            dropFrom(segment, segment.end);
+            chunkBytes -= segment.chunk().itemBytes();
+            if (next == loose.end) {
+                kept.add(loose);
+            }
+        }
+        checkArgument(next == loose.end, "%s to %s are not whole chunks", first, loose.end);
+        segments = kept;
+        for (Value item : items) {
+            addTo(loose, item);
+            looseBytes += item.size();
+        }
+    }
 
-void stamp(long newer, long epochMillis) {
+    void stamp(long newer, long epochMillis) {
         if (end() - newer > stampedEnd()) {
             stamps = stamps == null ? new Stamps() : stamps;
             stamps.add(end() - newer, epochMillis);

@@ -237,7 +237,7 @@ public final class PartStore {
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());
             case Effect.Stamp stamp -> ends.get(stamp.end()).items().stamp(stamp.newer(), stamp.epochMillis());
             case Effect.Unseal unseal -> ends.get(unseal.end()).items().unseal(unseal.first(), unseal.items());
-case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
+            case Effect.Seal seal -> ends.get(seal.end()).items().seal(seal.first(), seal.chunk());
             case Effect.AppendChunk append ->
                 ends.get(append.end()).items().add(append.chunk(), append.skip(), append.count());
             case Effect.Orphan orphan -> orphans.add(orphan);

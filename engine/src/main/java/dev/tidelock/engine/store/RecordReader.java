@@ -99,7 +99,7 @@ public final class RecordReader {
             case Format.WITHDRAW -> new Effect.Withdraw(end(), small(), number(), number());
             case Format.APPEND -> new Effect.Append(end(), requireNonNull(value()));
             case Format.UNSEAL -> new Effect.Unseal(end(), number(), list(() -> requireNonNull(value())));
-case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
+            case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
             case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());

@@ -116,8 +116,17 @@ public final class RecordWriter {
                 numbers(Format.APPEND, append.end());
                 value(append.value());
             }
-            case Effect.Unseal unseal -> { numbers(Format.UNSEAL, unseal.end(), unseal.first(), unseal.items().size()); for (Value item : unseal.items()) { value(item); } }
-case Effect.Seal seal -> {
+            case Effect.Unseal unseal -> {
+                numbers(
+                        Format.UNSEAL,
+                        unseal.end(),
+                        unseal.first(),
+                        unseal.items().size());
+                for (Value item : unseal.items()) {
+                    value(item);
+                }
+            }
+            case Effect.Seal seal -> {
                 numbers(Format.SEAL, seal.end(), seal.first());
                 chunk(seal.chunk());
             }

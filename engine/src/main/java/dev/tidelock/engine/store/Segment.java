@@ -1,10 +1,10 @@
 package dev.tidelock.engine.store;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +58,11 @@ public final class Segment {
     }
 
     /** Its own items among all those of its chunk. */
-public List<Value> ownOf(List<Value> all) { return all.subList(Math.toIntExact(start() - origin), Math.toIntExact(end - origin)); }
+    public List<Value> ownOf(List<Value> all) {
+        return all.subList(Math.toIntExact(start() - origin), Math.toIntExact(end - origin));
+    }
 
-/** Of one that is not loose. */
+    /** Of one that is not loose. */
     public Chunk chunk() {
         return requireNonNull(chunk);
     }

@@ -59,8 +59,9 @@ class AnswerClaimTest {
             assertThat(shed).isEqualTo(seconds == 1 ? List.of() : List.of(frozen));
             nowNanos += TimeUnit.SECONDS.toNanos(1);
             slow.movedAtNanos = nowNanos;
-            assertThat(claim(new Outlet()).tryHold("orders", 40 * LARGE)).isEqualTo(seconds == 60); }
-assertThat(shed).containsExactly(frozen, slow);
+            assertThat(claim(new Outlet()).tryHold("orders", 40 * LARGE)).isEqualTo(seconds == 60);
+        }
+        assertThat(shed).containsExactly(frozen, slow);
     }
 
     @Test
@@ -78,7 +79,7 @@ assertThat(shed).containsExactly(frozen, slow);
 
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         assertThat(claim(new Outlet()).tryHold("orders", 20 * LARGE)).isTrue();
-assertThat(shed).containsExactly(slow);
+        assertThat(shed).containsExactly(slow);
     }
 
     private AnswerClaim claim(Outlet outlet) {

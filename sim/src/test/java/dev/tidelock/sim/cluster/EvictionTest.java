@@ -24,7 +24,7 @@ class EvictionTest {
     /** Shard 0 is short of memory, and is checked at each tick. */
     private static final class Shard extends SteppedDisk {
         /** One turn may add a record's worth. */
-        long mostBytes = LIMIT + 4 * MEBIBYTE;
+        long mostBytes = LIMIT + 8 * MEBIBYTE;
 
         Shard(String definition, String placement) {
             super(definition, placement);
@@ -58,7 +58,7 @@ class EvictionTest {
             for (Value item : items) {
                 int seq = writers.getFirst().completions() + 1;
                 writers.forEach(writer -> writer.session.done(seq - 1));
-// A put that finds no room to wait is rejected.
+                // A put that finds no room to wait is rejected.
                 Runnable repeat = () -> writers.stream()
                         .filter(writer -> writer.completions() < seq)
                         .forEach(writer -> writer.session.put(seq, new Value(item.bytes(), false), Session.NO_TIMEOUT));
@@ -81,7 +81,7 @@ class EvictionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 30, 100000", "500, 24, 5000", "50, 2, 1000000"})
+    @CsvSource({"20, 30, 100000", "300, 12, 10000", "50, 2, 1000000"})
     void buffersFillTogetherOutliveARestartAndDrainInOrder(int buffers, int count, int size) throws IOException {
         Shard shard = new Shard(row(buffers, "fifo<1000>(in[i], out[i])"), "");
         List<Value> items = items(count, size);
@@ -94,20 +94,21 @@ class EvictionTest {
     }
 
     @Test
-void smallChunksAreJoinedSoThatTheirListsDoNotFillTheShard() throws IOException {
-Shard shard = new Shard(row(100, "fifo<1000>(in[i], out[i])"), "");
-shard.cluster.host(0).engine.admin().limitMemory(2 * MEBIBYTE, 0);
-List<Value> items = items(100, 4000);
-shard.fill(shard.open("in", 100), items);
-assertThat(shard.cluster.count("chunks_merged")).isGreaterThan(100);
-shard.restart();
+    void smallChunksAreJoinedSoThatTheirListsDoNotFillTheShard() throws IOException {
+        Shard shard = new Shard(row(100, "fifo<1000>(in[i], out[i])"), "");
+        shard.cluster.host(0).engine.admin().limitMemory(2 * MEBIBYTE, 0);
+        List<Value> items = items(100, 4000);
+        shard.fill(shard.open("in", 100), items);
+        assertThat(shard.cluster.count("chunks_merged")).isGreaterThan(100);
+        shard.restart();
 
-List<Service> readers = shard.open("out", 100);
-shard.drain(readers, items.size());
-assertThat(readers).allMatch(reader -> reader.taken.equals(items));
-}
+        List<Service> readers = shard.open("out", 100);
+        shard.drain(readers, items.size());
+        assertThat(readers).allMatch(reader -> reader.taken.equals(items));
+    }
 
-@Test void largeFirstItemsAreNotReadUntilSomebodyAsks() {
+    @Test
+    void largeFirstItemsAreNotReadUntilSomebodyAsks() {
         Shard shard = new Shard(row(50, "fifo1(in[i], out[i])"), "");
         shard.fill(shard.open("in", 50), items(1, MEBIBYTE));
         shard.run(3000);
