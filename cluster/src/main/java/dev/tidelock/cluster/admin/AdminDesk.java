@@ -76,8 +76,6 @@ public final class AdminDesk implements ClusterAdmin {
     private final Inspector inspector;
     private final DeployCheck deployCheck;
 
-    /** Apart, so that the cluster's status never waits for questions about a large connector. */
-
     /** Null for a caller in this process, whose changes are meant for their subjects as they are. */
     private final @Nullable AdminCall call;
 

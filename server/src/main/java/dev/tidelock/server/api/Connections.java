@@ -1,5 +1,6 @@
 package dev.tidelock.server.api;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -41,9 +42,9 @@ public final class Connections extends ChannelInboundHandlerAdapter {
     private final SharedPool files;
     private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
 
-    public Connections(SharedPool memory, long mostFiles) {
+    public Connections(SharedPool memory, LongSupplier mostFiles) {
         this.memory = memory;
-        this.files = new SharedPool(() -> mostFiles);
+        this.files = new SharedPool(mostFiles);
     }
 
     static long mostFilesOfProcess() {

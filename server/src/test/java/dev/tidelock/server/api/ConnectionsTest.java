@@ -9,7 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
-    private final Connections connections = new Connections(new SharedPool(() -> 1 << 20), 2);
+    private final Connections connections = new Connections(new SharedPool(() -> 1 << 20), () -> 2);
     private final EmbeddedChannel listening = new EmbeddedChannel(connections);
     private final EmbeddedChannel first = connect();
     private final EmbeddedChannel second = connect();

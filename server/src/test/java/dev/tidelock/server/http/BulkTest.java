@@ -50,7 +50,7 @@ class BulkTest {
     }
 
     private static Connections withPlaces(int free) {
-        var made = new Connections(new SharedPool(() -> (1 + free) * Connections.PLACE_BYTES), 1);
+        var made = new Connections(new SharedPool(() -> (1 + free) * Connections.PLACE_BYTES), () -> 1);
         new EmbeddedChannel(made).writeInbound(new EmbeddedChannel());
         return made;
     }

@@ -24,7 +24,7 @@ class EvictionTest {
     /** Shard 0 is short of memory, and is checked at each tick. */
     private static final class Shard extends SteppedDisk {
         /** One turn may add a record's worth. */
-        long mostBytes = LIMIT + 8 * MEBIBYTE;
+        long mostBytes = LIMIT + 4 * MEBIBYTE;
 
         Shard(String definition, String placement) {
             super(definition, placement);
