@@ -195,7 +195,7 @@ public final class AdminDesk implements ClusterAdmin {
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
         return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.QUESTION,
+                WorkPool.Task.STATUS,
                 Footprint.toSurvey(catalog),
                 () -> status(look, deployments, request.connector() != null));
     }

@@ -25,6 +25,10 @@ public final class WorkPool {
         CHECK_DEPLOY(1 << 20, DEPLOYS_PATIENCE),
         PLACE_DEPLOY(1 << 20, DEPLOYS_PATIENCE),
         QUESTION(16 << 10, Duration.ofSeconds(20)),
+
+        /** Apart, so that the status never waits for questions about a large connector. */
+        STATUS(16 << 10, Duration.ofSeconds(20)),
+
         SEARCH(0, Duration.ofDays(365));
 
         /** So little never waits, since the number of calls at once bounds it. */
@@ -39,7 +43,7 @@ public final class WorkPool {
 
         /** Other limits bound its size, and a connector that runs must stay usable. So the one whose turn it is goes on. */
         private boolean isNeverRefused() {
-            return this == QUESTION || this == SEARCH;
+            return this == QUESTION || this == STATUS || this == SEARCH;
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.server.api;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -20,7 +20,7 @@ final class Unsent {
     /** {@code onEvicted} is run on any thread, must not block, and must have the stream ended. */
     Unsent(SharedPool answers, Runnable onEvicted) {
         claim = answers.new Claim(onEvicted) {
-            /** These answers cannot be held back, so past the limit any wait is too long. */
+            // These answers cannot be held back, so past the limit any wait is too long.
             @Override
             protected long stalledSinceNanos(long sinceNanos, long nowNanos, SharedPool.Claim rival) {
                 return answers.usedBytes() > answers.limitBytes()
