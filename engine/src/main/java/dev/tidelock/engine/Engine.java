@@ -64,5 +64,8 @@ public interface Engine {
     /** Whether the port is here, and a step may rely on the absence of a request at it. */
     boolean canBeReason(String connector, String port);
 
-    Admin admin();
+    /** Whether the connector goes on at another shard, so that a frame may bring it an item or ask about its requests. */
+default boolean isSpread(String connector) { return true; }
+
+Admin admin();
 }

@@ -54,7 +54,7 @@ final class Inbox {
     /** Of the arrivals that are queued. */
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** Frames follow these requests, since one may ask whether there is none, as for a {@code lossy}. */
+    /** Frames follow these requests of spread connectors, since one may ask whether there is none, as for a {@code lossy}. */
     private long reasonsEnd;
 
     /** The same for each source of this backlog that has had such a request. */
@@ -177,7 +177,7 @@ final class Inbox {
         long end = backlog.add(source, task.bytes(), task, reasonEnds.getOrDefault(reasons, 0L));
         if (isReason) {
             reasonEnds.put(source, end);
-            reasonsEnd = Math.max(reasonsEnd, end);
+            reasonsEnd = engine.isSpread(port.connector()) ? Math.max(reasonsEnd, end) : reasonsEnd;
         }
     }
 

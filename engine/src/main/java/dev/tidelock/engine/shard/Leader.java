@@ -127,8 +127,9 @@ final class Leader implements Engine {
         return parts.canBeReason(connector, port);
     }
 
-    @Override
-    public Admin admin() {
+    @Override public boolean isSpread(String connector) { return parts.isSpread(connector); }
+
+@Override public Admin admin() {
         return parts;
     }
 

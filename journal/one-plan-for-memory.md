@@ -1,0 +1,52 @@
+# One plan for a server's memory
+
+## The problem
+
+Nineteen places took a fraction of the heap, and together they allowed about twice of it. `memory_soak` killed a 256 MB server in one run of six.
+Stalled clients were evicted by five pieces of code. On a shard, a backlog cut every other buffer down to an allowance: one subscriber that was away capped another
+team's queue at 963 items. Notches, rationing and passes existed only so that such a shard could still be emptied.
+
+Only the chosen options were built. The others were judged by arithmetic.
+
+## Fairness
+
+| Rule | Verdict |
+|---|---|
+| Nobody gets more than it leaves free. | A lone hoarder gets half, and a third with two levels. Ten hoarders in turn leave a thousandth. |
+| Equal shares. | It needs a count of holders, and thousands of idle ones would starve the busy one. |
+| Three quarters are free for all. In the rest a holder gets an eighth of what is free. | **Chosen.** Five of the old limits were variants of it, and `PoolTest`'s sixtieth hoarder still gets something. |
+
+## Eviction
+
+Largest first makes the fewest chunks, but takes the head from the one backlog that is being read. Longest stalled first is what the five evictions of clients did already. For tails that fill
+at one pace it is also largest first. Victims are found by a scan when memory is short, since a list in order of use would cost every take.
+
+## Shares
+
+Fixed shares for everything would refuse a deploy that works today: 64,000 channels need about half of what their own definition leaves of 256 MB. So the pool of work borrows, and the lenders' limits fall by the loan.
+The pool of queues keeps half, since other servers' leaders fill its followers and do not hear of the loan.
+
+Within a shard, one pool for all would let cells or clients, which cannot go to disk, close the buffers for good. Loose and loaded items are apart so that a full disk stops writers and no reader.
+
+| Wrong guess | What showed it | Now |
+|---|---|---|
+| Each kind needs only a sixty-fourth or so assured. | A reader with two large items closed the pool of kept takes, and refusals crowded out waiting takes. | The busy kinds have 4 to 6 of 64, and empty buffers and readers go on while the whole shard has room. |
+| A head can stay loaded. | By arithmetic: 700 buffers with one item of 900 KB each. | A large first item is unloaded, and read again when its region changes. A cut region cannot know that, so its items take turns. |
+| Closing a pool once is enough. | 50 buffers took 27 MB of a share of 21. One that had reopened was not closed again. | Reopening clears the mark. |
+| The limit on open files is read once. | `idle_connections_stop_shard` lowers it later. | It is read at each accept. |
+
+## Small chunks
+
+2,000 buffers that fill at once share about 12 MB of tails, so they seal about 12 KB at a time. At 3 MB each, their lists would take 200 MB.
+A file shared by many buffers saves files, but no list entries. Having each copy join its own files would make applying a record wait for a disk.
+So the leader joins eight at a time, and logs the items again (`Unseal`). Only such shards pay for that.
+
+## What it costs
+
+- A 512 MB server takes about 8,000 connections or 19,000 streams, where it took 16,000 and 32,000 if nothing else needed the heap.
+- Cells that have filled their pool stay closed until some are read or made smaller. Passes let single steps through.
+- A step whose items are on disk waits if they do not fit half of a shard's share together.
+- One large evaluation for each GiB, the copies of a large step, inboxes and the log's cache lie outside the pools. So the sum is an estimate, and no proof.
+
+## Figures
+
