@@ -32,7 +32,7 @@ Within a shard, one pool for all would let cells or clients, which cannot go to 
 |---|---|---|
 | Each kind needs only a sixty-fourth or so assured. | A reader with two large items closed the pool of kept takes, and refusals crowded out waiting takes. | The busy kinds have 4 to 6 of 64, and empty buffers and readers go on while the whole shard has room. |
 | A head can stay loaded. | By arithmetic: 700 buffers with one item of 900 KB each. | A large first item is unloaded, and read again when its region changes. A cut region cannot know that, so its items take turns. |
-| Closing a pool once is enough. | 50 buffers took 27 MB of a share of 21. One that had reopened was not closed again. | Reopening clears the mark. |
+| Buffers that had reopened were not closed again. | After a restart, 50 buffers took 27 MB of a share of 21. Mending that changed nothing. | The sum of what kinds borrow was stale once the limit changed. It is worked out again. |
 | The limit on open files is read once. | `idle_connections_stop_shard` lowers it later. | It is read at each accept. |
 
 ## Small chunks

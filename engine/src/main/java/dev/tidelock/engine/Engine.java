@@ -65,7 +65,9 @@ public interface Engine {
     boolean canBeReason(String connector, String port);
 
     /** Whether the connector goes on at another shard, so that a frame may bring it an item or ask about its requests. */
-default boolean isSpread(String connector) { return true; }
+    default boolean isSpread(String connector) {
+        return true;
+    }
 
-Admin admin();
+    Admin admin();
 }

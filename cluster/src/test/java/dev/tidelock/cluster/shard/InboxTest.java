@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InboxTest {
     private final Engine engine = CommittedState.empty(1).lead(1, 0);
     private final Engine withLossy = Reflection.newProxy(
-            Engine.class, (_, method, arguments) -> method.getName().equals("isSpread") ? !arguments[0].equals("local lossy") : arguments[0].toString().endsWith("lossy") && arguments[1].equals("out"));
+            Engine.class,
+            (_, method, arguments) -> method.getName().equals("isSpread")
+                    ? !arguments[0].equals("local lossy")
+                    : arguments[0].toString().endsWith("lossy") && arguments[1].equals("out"));
     private final Inbox inbox = new Inbox();
     private final List<String> ran = new ArrayList<>();
 
@@ -125,16 +128,16 @@ class InboxTest {
     }
 
     @Test
-void aFloodAtALossyWithinOneShardHoldsBackNoFrames() {
-IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("local lossy"), 4 << 20, _ -> {}));
-inbox.addFrame(100, note("frame"));
+    void aFloodAtALossyWithinOneShardHoldsBackNoFrames() {
+        IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("local lossy"), 4 << 20, _ -> {}));
+        inbox.addFrame(100, note("frame"));
 
-inbox.runBatch(withLossy);
+        inbox.runBatch(withLossy);
 
-assertThat(ran).containsExactly("frame");
-}
+        assertThat(ran).containsExactly("frame");
+    }
 
-/** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
+    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void aFloodAtALossyHoldsBackNoOtherConnectorsFrames() {
         IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, _ -> {}));

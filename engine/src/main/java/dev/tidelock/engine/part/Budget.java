@@ -120,6 +120,9 @@ public final class Budget {
         allowedStepBytes = stepBytes;
         if (limitBytes != Math.min(newLimitBytes, UNLIMITED_BYTES)) {
             limitBytes = Math.min(newLimitBytes, UNLIMITED_BYTES);
+            borrowedBytes = Arrays.stream(Kind.values())
+                    .mapToLong(kind -> borrowedBytes(kind, pool(kind)))
+                    .sum();
             closeAccounts.schedule();
             relief.schedule();
         }

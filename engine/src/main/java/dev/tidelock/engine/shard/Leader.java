@@ -127,9 +127,13 @@ final class Leader implements Engine {
         return parts.canBeReason(connector, port);
     }
 
-    @Override public boolean isSpread(String connector) { return parts.isSpread(connector); }
+    @Override
+    public boolean isSpread(String connector) {
+        return parts.isSpread(connector);
+    }
 
-@Override public Admin admin() {
+    @Override
+    public Admin admin() {
         return parts;
     }
 

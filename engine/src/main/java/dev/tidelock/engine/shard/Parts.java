@@ -254,9 +254,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         });
     }
 
-    boolean isSpread(String connector) { return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(part -> part.live.isSpread); }
+    boolean isSpread(String connector) {
+        return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(part -> part.live.isSpread);
+    }
 
-boolean canBeReason(String connector, String port) {
+    boolean canBeReason(String connector, String port) {
         return byConnector.getOrDefault(connector, List.of()).stream()
                 .map(part -> part.port(port))
                 .anyMatch(end -> end != null && end.canBeReason());
