@@ -3,6 +3,21 @@
 /** Channels whose input cannot flow unless their output does. */
 const PASS_EVERYTHING = new Set(["Sync", "Transformer"]);
 
+const BUFFERS = new Set(["Fifo", "Delay", "Join", "Jobs"]);
+
+/** @param {string} primitive */
+export function isBuffer(primitive) {
+  return BUFFERS.has(primitive);
+}
+
+/**
+ * Whether it is a further end of a join or jobs, whose first output reports for the whole buffer.
+ * @param {{kind: string, name: string}} end
+ */
+export function isFurtherEnd({ kind, name }) {
+  return (kind === "push" || kind === "pop") && name.includes(":");
+}
+
 /**
  * @param {string} kind
  * @param {string} name
@@ -30,7 +45,7 @@ export function activityOf(description, before, seconds) {
   const activity = { ends, fed: new Set(), flowing: new Uint8Array(count), fill: new Float64Array(count) };
   if (description.unreachable.length > 0) {
     description.connector.channels.forEach((channel, index) => {
-      if (channel.primitive.is === "Fifo") activity.fill[index] = Number.NaN;
+      if (isBuffer(channel.primitive.is)) activity.fill[index] = Number.NaN;
     });
   }
   new Inference(description, activity).run();
@@ -64,7 +79,8 @@ class Inference {
       this.note(port.operation.toLowerCase(), port.name, port.node);
     }
     for (const end of this.activity.ends.values()) {
-      if (end.kind === "pop") this.noteBuffer(end);
+      if (isFurtherEnd(end)) this.note(end.kind, end.name, end.node);
+      else if (end.kind === "pop") this.noteBuffer(end);
     }
     // A set's iterator also visits what is added on the way.
     for (const node of this.idle) {
@@ -77,7 +93,7 @@ class Inference {
     });
     for (const node of this.fed) {
       for (const index of this.readers[node]) {
-        if (this.connector.channels[index].primitive.is !== "Fifo") this.feed(index);
+        if (!isBuffer(this.connector.channels[index].primitive.is)) this.feed(index);
       }
     }
   }
@@ -135,7 +151,7 @@ class Inference {
    */
   chain(first, to) {
     const line = [first];
-    if (this.connector.channels[first].primitive.is !== "Fifo") {
+    if (!isBuffer(this.connector.channels[first].primitive.is)) {
       return [];
     }
     for (let node = this.connector.channels[first].outputs[0]; node !== to; ) {

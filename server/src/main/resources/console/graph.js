@@ -1,3 +1,5 @@
+import { isBuffer } from "./activity.js";
+
 /** A connector with more nodes than this opens with its instances folded. */
 const PLAIN_NODES = 48;
 
@@ -25,13 +27,13 @@ export function foldable(description) {
 }
 
 /**
- * Whether a channel other than a fifo joins two shards, whose fragments must then negotiate.
+ * Whether a channel other than a buffer joins two shards, whose fragments must then negotiate.
  * @param {Description} description
  * @param {Channel} channel
  */
 export function isCut(description, channel) {
   const shards = [...channel.inputs, ...channel.outputs].map((node) => description.nodes[node].shard);
-  return channel.primitive.is !== "Fifo" && new Set(shards.filter((shard) => shard >= 0)).size > 1;
+  return !isBuffer(channel.primitive.is) && new Set(shards.filter((shard) => shard >= 0)).size > 1;
 }
 
 /**

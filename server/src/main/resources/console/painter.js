@@ -1,6 +1,6 @@
-import { endKey } from "./activity.js";
+import { endKey, isBuffer } from "./activity.js";
 import { figure } from "./dom.js";
-import { along, curve, FOLD_HEIGHT, FOLD_WIDTH, halfWidth } from "./shapes.js";
+import { along, BUFFER_WIDTH, curve, FOLD_HEIGHT, FOLD_WIDTH, halfWidth } from "./shapes.js";
 
 const PAPER = "#ffffff";
 const INK = "#1e293b";
@@ -64,10 +64,11 @@ export class Painter {
     }
   }
 
-  /** A region is the pool of colour under its channels. Only a fifo lies between two, and the colour is the server's. */
+  /** A region is the pool of colour under its channels. Only a buffer lies between two, and the colour is the server's. */
   regions() {
     const { pen } = this;
-    for (const edge of this.edges.filter((candidate) => candidate.kind !== "Fifo")) {
+    const { channels } = this.scene.description.connector;
+    for (const edge of this.edges.filter((candidate) => !isBuffer(channels[candidate.channels[0]].primitive.is))) {
       const [first, second] = edge.nodes.map((node) => this.tint(node));
       const gradient =
         first === second ? null : pen.createLinearGradient(edge.from.x, edge.from.y, edge.to.x, edge.to.y);
@@ -118,12 +119,11 @@ export class Painter {
       this.stroke(colour, 1.8);
     });
     const middle = along(edge, 0.5);
-    if (edge.kind === "Fifo") {
-      this.gauge(middle.x, middle.y, 40, 16, edge.channels);
-      const { fill, capacity } = this.content(edge.channels);
+    if (isBuffer(edge.kind)) {
+      this.gauge(middle.x, middle.y, BUFFER_WIDTH, 16, edge.channels);
       // Beside a steep edge the words would be crossed out if they stood below.
       const [x, y] = Math.abs(middle.angle) > 0.5 ? [middle.x - 60, middle.y] : [middle.x, middle.y + 19];
-      if (capacity > 1) this.text(`${Number.isNaN(fill) ? "?" : figure(fill)} of ${figure(capacity)}`, x, y, QUIET, 11);
+      this.fillCaption(edge.kind, edge.channels, x, y);
     } else if (edge.kind in SIGNS) {
       this.sign(along(edge, edge.cut ? 0.25 : 0.5), edge.kind, colour);
     }
@@ -137,11 +137,29 @@ export class Painter {
     }
   }
 
+  /**
+   * @param {string} kind
+   * @param {number[]} channels
+   * @param {number} x
+   * @param {number} y
+   */
+  fillCaption(kind, channels, x, y) {
+    const { fill, capacity } = this.content(channels);
+    const share = `${Number.isNaN(fill) ? "?" : figure(fill)} of ${figure(capacity)}`;
+    if (kind !== "Fifo") this.text(`${kind.toLowerCase()}: ${share}`, x, y, QUIET, 11);
+    else if (capacity > 1) this.text(share, x, y, QUIET, 11);
+  }
+
   /** @param {Vertex} vertex */
   vertex(vertex) {
     const { pen } = this;
     const { x, y } = vertex;
     const colour = this.colour(vertex.node);
+    if (vertex.kind === "channel" && isBuffer(vertex.label)) {
+      this.gauge(x, y, BUFFER_WIDTH, 16, vertex.channels);
+      this.fillCaption(vertex.label, vertex.channels, x, y + 32);
+      return;
+    }
     if (vertex.kind === "channel") {
       this.sign(vertex, vertex.label, this.flows(vertex.channels) ? FLOW : IDLE);
       return;

@@ -1,4 +1,4 @@
-import { endKey } from "./activity.js";
+import { endKey, isFurtherEnd } from "./activity.js";
 import { addressOf } from "./address.js";
 import { poll } from "./api.js";
 import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
@@ -52,7 +52,7 @@ export class Panel {
     const servers = new Map(
       description.connector.ports.map((port) => [port.name, description.nodes[port.node].server]),
     );
-    const ends = [...activity.ends.values()];
+    const ends = [...activity.ends.values()].filter((end) => !isFurtherEnd(end));
     /** @type {(kind: string, name: string, capacity: number) => Listed[]} */
     const ifSilent = (kind, name, capacity) =>
       description.unreachable.length === 0 || activity.ends.has(endKey(kind, name))

@@ -1,5 +1,8 @@
 // The geometry of the picture, shared by drawing and pointing.
 
+import { isBuffer } from "./activity.js";
+
+export const BUFFER_WIDTH = 40;
 export const FOLD_WIDTH = 124;
 export const FOLD_HEIGHT = 40;
 
@@ -7,7 +10,8 @@ export const FOLD_HEIGHT = 40;
 
 /** @param {Vertex} vertex */
 export function halfWidth(vertex) {
-  return { fold: FOLD_WIDTH / 2, port: 11, channel: 10, node: 5 }[vertex.kind];
+  const channel = isBuffer(vertex.label) ? BUFFER_WIDTH / 2 : 10;
+  return { fold: FOLD_WIDTH / 2, port: 11, channel, node: 5 }[vertex.kind];
 }
 
 /**

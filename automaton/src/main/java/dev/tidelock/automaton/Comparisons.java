@@ -73,7 +73,8 @@ final class Comparisons {
         };
     }
 
-    private static @Nullable String field(CelExpr expression) {
+    /** The field of the item that the expression picks, if that is all it does. */
+    static @Nullable String field(CelExpr expression) {
         return expression.getKind() == CelExpr.ExprKind.Kind.SELECT
                         && !expression.select().testOnly()
                         && expression.select().operand().getKind() == CelExpr.ExprKind.Kind.IDENT

@@ -78,7 +78,7 @@ final class DeadPorts implements Region.Stores {
     }
 
     private void use(int index, boolean reading) {
-        if (index != Circuit.NONE) {
+        if (index != Circuit.NONE && network.stores.get(index).siblings.isEmpty()) {
             Network.Store store = network.stores.get(index);
             (reading ? read : written).set(index);
             open.add(reading ? store.writer : store.reader);
@@ -94,6 +94,8 @@ final class DeadPorts implements Region.Stores {
     @Override
     public @Nullable Value first(int index) {
         Network.Store store = network.stores.get(index);
-        return (store.cell || written.get(index) || !store.initial.isEmpty()) ? View.UNKNOWN_CONTENT : null;
+        return (store.cell || !store.siblings.isEmpty() || written.get(index) || !store.initial.isEmpty())
+                ? View.UNKNOWN_CONTENT
+                : null;
     }
 }

@@ -71,7 +71,7 @@ public final class Deadlocks {
         Drainage drainage = new Drainage(network);
         boolean none = drainage.rulesOutDeadlock();
         // Only a search of the states can show that a port waits for a content which a cell never has.
-        if (!none || network.hasCells()) {
+        if (network.hasPlainStates() && (!none || network.hasCells())) {
             network.allow(none ? budget / 64 : budget / 4);
             AllStates states = new AllStates(network, drainage);
             if (states.explore()) {
@@ -81,7 +81,8 @@ public final class Deadlocks {
                         .forEach(neverFire::add);
             }
         }
-        Witness witness = none ? null : findWitness().orElse(null);
+        Witness witness =
+                none || !network.hasPlainStates() ? null : findWitness().orElse(null);
         return witness == null
                 ? new Report(none ? Verdict.NONE : Verdict.UNDECIDED, List.of(), false, List.of(), neverFire, warnings)
                 : new Report(Verdict.PROVEN, witness.path(), witness.shortest(), witness.state(), neverFire, warnings);

@@ -4,6 +4,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class Drainage implements Region.Stores {
                 if (affected != Circuit.NONE) {
                     open.add(affected);
                 }
+                open.addAll(learnOfInputs(region.storeOf[end]));
             }
         }
         return false;
@@ -45,6 +47,19 @@ final class Drainage implements Region.Stores {
     /** Whether the store's state in any deadlock is known, as {@link #hasRoom} and {@link #first} tell it. */
     boolean settled(int store) {
         return empty.get(store) || full.get(store);
+    }
+
+    /** In time, all that a join or jobs holds comes to an output. So if those stay empty, it is. Returns the regions with news. */
+    private List<Integer> learnOfInputs(int store) {
+        List<Integer> ends = store == Circuit.NONE ? List.of() : network.stores.get(store).siblings;
+        List<Integer> unknown = ends.stream().filter(end -> !empty.get(end)).toList();
+        List<Integer> writers =
+                unknown.stream().map(end -> network.stores.get(end).writer).toList();
+        if (writers.contains(Circuit.NONE)) {
+            return List.of();
+        }
+        unknown.forEach(empty::set);
+        return writers;
     }
 
     /** Returns the region for which there is news, or none. */

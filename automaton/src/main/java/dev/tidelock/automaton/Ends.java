@@ -42,6 +42,11 @@ public interface Ends {
     /** Whether a step may use the end now: a source has an item, a sink has room or drops, a cell is not held. */
     boolean ready(int end);
 
+    /** Whether a join's ready input has room for this very item. Its automaton is woken when that may have changed. */
+    default boolean accepts(int end, Value item) {
+        return true;
+    }
+
     /** Whether a lossy sink has no room, as far as is known. Its automaton is woken when it gets some. */
     boolean drops(int end);
 

@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,10 @@ final class Explainer implements View {
     private final Circuit circuit;
     private final View actual;
     private final IntSet supposed;
+
+    /** The inputs of joins that have had no room for an item. */
+    private final BitSet refusing = new BitSet(0);
+
     private final Effort effort = new Effort();
     private final Search search;
     private final Judge judge;
@@ -35,6 +40,15 @@ final class Explainer implements View {
     @Override
     public boolean usable(int terminal) {
         return supposed.contains(terminal) || actual.usable(terminal);
+    }
+
+    @Override
+    public boolean accepts(int sink, Value item) {
+        boolean accepts = supposed.contains(sink) || actual.accepts(sink, item);
+        if (!accepts) {
+            refusing.set(sink);
+        }
+        return accepts;
     }
 
     @Override
@@ -68,6 +82,7 @@ final class Explainer implements View {
         }
         supposed.clear();
         supposed.add(end);
+        refusing.clear();
         List<Integer> missing = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
             if (searchThrough(end)) {
@@ -104,7 +119,7 @@ final class Explainer implements View {
         IntSet reads = search.colouring.reads;
         for (int i = 0; i < reads.size(); i++) {
             int atom = reads.get(i);
-            if (atom < circuit.terminals && !usable(atom)) {
+            if (atom < circuit.terminals && (!usable(atom) || (refusing.get(atom) && !supposed.contains(atom)))) {
                 supposed.add(atom);
                 missing.add(atom);
             }

@@ -53,6 +53,9 @@ final class Expression {
 
     private final boolean mayExceedJson;
 
+    /** If not null, the expression is {@code value}, and fails on what this turns down. */
+    private @Nullable InletCheck check;
+
     Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
         this.text = text;
         this.variables = variables;
@@ -82,6 +85,24 @@ final class Expression {
                         : 0;
             default -> 0;
         };
+    }
+
+    /** An expression that gives the very item, if it passes the check. */
+    static Expression checking(InletCheck check) {
+        Expression item = Expressions.compile(Expressions.ITEM, List.of(Expressions.ITEM));
+        Expression checking = new Expression(item.text, item.variables, item.tree, item.program);
+        checking.check = check;
+        return checking;
+    }
+
+    /** Whether it checks for a buffer that has room for some items and not for others. */
+    boolean isSelective() {
+        return check != null && check.selective;
+    }
+
+    /** The expression that looks into the item: this one, or the key that it checks. */
+    Expression probe() {
+        return check == null || check.keys == null ? this : check.keys.expression;
     }
 
     String text() {
@@ -153,6 +174,10 @@ final class Expression {
     Value apply(Effort effort, Value... arguments) throws ExpressionException {
         effort.enter();
         try {
+            if (check != null) {
+                check.require(effort, arguments[0]);
+                return arguments[0];
+            }
             return evaluate(effort, arguments, Items::encode);
         } finally {
             effort.leave();

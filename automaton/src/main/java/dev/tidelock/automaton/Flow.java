@@ -283,6 +283,16 @@ final class Flow {
         }
     }
 
+    /** Only the join's input reads the output of its check. */
+    private boolean hasRoomBehind(int check, Value item) {
+        int sink = circuit.atomOf[circuit.readers[circuit.nodeOf[circuit.firstOutput[check]]][0]];
+        boolean refused = view.usable(sink) && !view.accepts(sink, item);
+        if (refused) {
+            colouring.reads.add(sink);
+        }
+        return !refused;
+    }
+
     private void evaluate(int atom, int node, int cause) {
         Value item = colouring.value(node);
         int origin = colouring.origin[node];
@@ -308,7 +318,9 @@ final class Flow {
             return;
         }
         colouring.setMode(atom, result == null ? LOSE : PASS, cause);
-        if (result == null ? mustPass(atom) : atom == droppingFilter) {
+        if (result == null
+                ? mustPass(atom)
+                : (atom == droppingFilter || (expression.isSelective() && !hasRoomBehind(atom, item)))) {
             fail(cause, node);
         } else if (result != null) {
             write(circuit.firstOutput[atom], result, origin, cause);

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * whole tree until the next garbage collection, so that an item in a buffer does not keep it alive.
  */
 final class Items {
+    static final String OPAQUE = "the item is opaque bytes, not JSON";
+
     private static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_KEPT_CHARACTERS = 64;
 
@@ -135,7 +137,7 @@ final class Items {
 
     private static JsonParser parser(Value item) throws IOException {
         if (item.opaque()) {
-            throw new IOException("the item is opaque bytes, not JSON");
+            throw new IOException(OPAQUE);
         }
         return PARSERS.of(item.bytes().toByteArray());
     }

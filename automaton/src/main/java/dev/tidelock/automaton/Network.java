@@ -4,6 +4,7 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 
 /** A whole connector as the deadlock analysis sees it: regions, the stores that join them, and a budget for work. */
 final class Network {
-    /** A buffer or a cell. */
+    /** A fifo, a delay, a cell, or one end of a join or jobs. */
     static final class Store {
         final String name;
         final int capacity;
@@ -24,6 +25,9 @@ final class Network {
         int writer = Circuit.NONE;
 
         int reader = Circuit.NONE;
+
+        /** At a join or jobs, the stores of all its ends. No state of those is followed. */
+        List<Integer> siblings = List.of();
 
         private Store(String name, int capacity, List<Value> initial, boolean cell) {
             this.name = name;
@@ -38,6 +42,9 @@ final class Network {
     /** Items for puts, chosen to make the connector's filters and guards come out in different ways. */
     final List<Value> samples;
 
+    /** By the name of a join or jobs. */
+    private final Map<String, List<Integer>> siblings = new HashMap<>();
+
     private long workLeft;
 
     Network(List<Part> parts) {
@@ -45,6 +52,10 @@ final class Network {
         Map<Integer, List<Fragment>> fragments = new TreeMap<>();
         for (Part part : parts) {
             for (Buffer buffer : part.buffers()) {
+                if (buffer.keyed() != null && !(buffer.keyed() instanceof Primitive.Delay)) {
+                    siblings.put(buffer.name(), new ArrayList<>());
+                    continue;
+                }
                 buffers.computeIfAbsent(
                         buffer.name(), name -> add(new Store(name, buffer.capacity(), buffer.initial(), false)));
             }
@@ -62,6 +73,11 @@ final class Network {
             regions.add(new Region(this, circuit, storeOf));
         }
         samples = Samples.of(regions.stream().map(region -> region.circuit).toList());
+    }
+
+    /** Whether {@link Contents} can stand for its states. */
+    boolean hasPlainStates() {
+        return siblings.isEmpty();
     }
 
     boolean hasCells() {
@@ -90,7 +106,14 @@ final class Network {
         if (end.kind() == End.Kind.CELL) {
             return add(new Store(end.name(), 1, end.initial() == null ? List.of() : List.of(end.initial()), true));
         }
-        int store = Objects.requireNonNull(buffers.get(end.name()), end.name());
+        List<Integer> family = siblings.get(Buffer.nameAt(end.name()));
+        int store = family == null
+                ? Objects.requireNonNull(buffers.get(end.name()), end.name())
+                : add(new Store(end.name(), 1, List.of(), false));
+        if (family != null) {
+            family.add(store);
+            stores.get(store).siblings = family;
+        }
         if (end.kind().source()) {
             stores.get(store).reader = regions.size();
         } else {

@@ -211,6 +211,11 @@ public final class Prospects {
         }
 
         @Override
+        public boolean accepts(int end, Value item) {
+            return !actual.ready(end) || actual.accepts(end, item);
+        }
+
+        @Override
         public boolean ready(int end) {
             boolean needsNoRequest =
                     circuit.kind[end] == Kind.CELL || circuit.end(end).lossy();

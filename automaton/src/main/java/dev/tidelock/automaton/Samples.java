@@ -76,7 +76,7 @@ final class Samples {
         return Stream.concat(
                 IntStream.range(0, circuit.atoms)
                         .filter(atom -> circuit.kind[atom] == Kind.FILTER || circuit.kind[atom] == Kind.TRANSFORMER)
-                        .mapToObj(circuit::expression),
+                        .mapToObj(atom -> circuit.expression(atom).probe()),
                 tables(circuit).flatMap(table -> table.calls.stream()));
     }
 

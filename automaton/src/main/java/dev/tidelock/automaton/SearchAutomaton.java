@@ -377,6 +377,11 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
+        public boolean accepts(int end, Value item) {
+            return ends.accepts(end, item);
+        }
+
+        @Override
         public boolean drops(int end) {
             return ends.drops(end);
         }

@@ -24,6 +24,11 @@ interface View {
 
     boolean usable(int terminal);
 
+    /** Whether a join's usable input has room for this very item. */
+    default boolean accepts(int sink, Value item) {
+        return true;
+    }
+
     /** Whether a lossy sink would lose what it got. */
     default boolean drops(int sink) {
         return false;
@@ -45,6 +50,11 @@ interface View {
         @Override
         public boolean drops(int sink) {
             return ends.drops(sink);
+        }
+
+        @Override
+        public boolean accepts(int sink, Value item) {
+            return ends.accepts(sink, item);
         }
 
         @Override
@@ -71,6 +81,11 @@ interface View {
         @Override
         public boolean usable(int terminal) {
             return !known(terminal) || ends.ready(terminal);
+        }
+
+        @Override
+        public boolean accepts(int sink, Value item) {
+            return !known(sink) || ends.accepts(sink, item);
         }
 
         @Override

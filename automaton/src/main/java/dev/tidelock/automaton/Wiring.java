@@ -123,7 +123,10 @@ final class Wiring {
                         in,
                         out,
                         new RuleTable(rules.rules(), in.length, out.length, shifted(atom.cells(), firstEnd)));
-            case Primitive.Fifo _ -> throw new IllegalArgumentException("a fifo is two ends, not an atom");
+            case Primitive.InletCheck check ->
+                new Atom(Kind.TRANSFORMER, in, out, Expression.checking(new InletCheck(check)));
+            case Primitive.Fifo _, Primitive.Keyed _ ->
+                throw new IllegalArgumentException("a buffer has ends, and is no atom");
         };
     }
 

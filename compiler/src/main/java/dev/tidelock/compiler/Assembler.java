@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +65,14 @@ final class Assembler {
         wiring.connector.ports().forEach(this::addPort);
         AtomPlaces atomPlaces = new AtomPlaces(wiring.connector, nodeShards);
         for (Channel channel : wiring.connector.channels()) {
-            if (!Wiring.isFifo(channel) && !chains.isInner(Wiring.ends(channel).getFirst())) {
+            if (!Wiring.isBuffer(channel)
+                    && !chains.isInner(Wiring.ends(channel).getFirst())) {
                 addAtom(channel, atomPlaces.shardOf(channel));
             }
         }
         chains.all().forEach(this::addBuffer);
+        KeyedPlaces keyedPlaces = new KeyedPlaces(wiring, shards, nodeShards);
+        wiring.keyedBuffers().forEach(channel -> addKeyed(channel, keyedPlaces.shardOf(channel)));
         List<Plan.Place> places = IntStream.range(0, nodeShards.length)
                 .mapToObj(node -> new Plan.Place(wiring.region(node), nodeShards[node]))
                 .toList();
@@ -132,6 +136,31 @@ final class Assembler {
         addEnd(End.Kind.PUSH, name, chain.from(), writerShard);
         addEnd(End.Kind.POP, name, chain.to(), readerShard);
         regionsWithStoredItems.set(wiring.region(chain.to()));
+    }
+
+    private void addKeyed(Channel channel, int shard) {
+        Primitive.Keyed keyed = (Primitive.Keyed) channel.primitive();
+        Buffer buffer = new Buffer(names.buffer(channel), keyed.capacity(), List.of(), shard, shard, keyed);
+        buffers.add(buffer);
+        Iterator<String> endNames = buffer.endNames().iterator();
+        for (int input = 0; input < channel.inputs().size(); input++) {
+            int node = channel.inputs().get(input);
+            Draft draft = draft(wiring.region(node), shard);
+            int entrance = attach(node, shard, false);
+            if (!(keyed instanceof Primitive.Delay)) {
+                int checked = draft.addNode(wiring.name(node));
+                draft.atoms.add(new Atom(
+                        new Primitive.InletCheck(keyed, input), List.of(entrance), List.of(checked), List.of()));
+                regionsWithExpressions.set(draft.region);
+                entrance = checked;
+            }
+            draft.feedsJoin |= keyed instanceof Primitive.Join;
+            draft.addEnd(End.Kind.PUSH, endNames.next(), entrance);
+        }
+        for (int node : channel.outputs()) {
+            addEnd(End.Kind.POP, endNames.next(), node, shard);
+            regionsWithStoredItems.set(wiring.region(node));
+        }
     }
 
     /** Returns the node, in the fragment on {@code shard}, through which a writer or reader reaches {@code node}. */

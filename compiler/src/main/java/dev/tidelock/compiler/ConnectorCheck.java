@@ -16,6 +16,7 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Rule.Assignment;
 import dev.tidelock.model.Term;
+import dev.tidelock.model.Times;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.HashSet;
@@ -97,6 +98,10 @@ public final class ConnectorCheck {
             case Primitive.PriorityMerger _ -> inputs == 2 && outputs == 1;
             case Primitive.Router _ -> inputs == 1 && outputs >= 1;
             case Primitive.Rules _ -> inputs + outputs >= 1;
+            case Primitive.Join join ->
+                inputs == join.inputs() && inputs >= 1 && inputs <= ConnectorLimits.JOIN_INPUTS && outputs == 2;
+            case Primitive.Jobs _ -> inputs == 2 && outputs == 3;
+            case Primitive.InletCheck _ -> false;
             default -> inputs == 1 && outputs == 1;
         };
         if (!fits) {
@@ -107,8 +112,29 @@ public final class ConnectorCheck {
             case Primitive.Filter filter -> checkExpression(filter.expression(), List.of("value"));
             case Primitive.Transformer transformer -> checkExpression(transformer.expression(), List.of("value"));
             case Primitive.Fifo fifo -> checkFifo(fifo);
+            case Primitive.Delay delay -> checkKeyed(delay, delay.millis());
+            case Primitive.Join join -> {
+                require(!"".equals(join.key()), "a join needs a key");
+                checkKeyed(join, join.millis());
+            }
+            case Primitive.Jobs jobs -> {
+                require(jobs.tries() >= 1 && jobs.leaseMillis() >= 1, "a job needs a try and a lease");
+                checkKeyed(jobs, jobs.leaseMillis());
+            }
             case Primitive.Rules rules -> checkRules(rules, inputs, outputs);
             default -> {}
+        }
+    }
+
+    private void checkKeyed(Primitive.Keyed buffer, long millis) {
+        require(
+                buffer.capacity() >= 1 && buffer.capacity() <= ConnectorLimits.FIFO_PLACES,
+                "it has no place, or too many");
+        require(
+                millis >= 0 && millis <= ConnectorLimits.MILLIS,
+                "its time is negative, or over " + Times.format(ConnectorLimits.MILLIS));
+        if (!"".equals(buffer.key())) {
+            checkExpression(buffer.key(), List.of("value"));
         }
     }
 

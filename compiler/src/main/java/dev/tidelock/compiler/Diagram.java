@@ -53,7 +53,7 @@ final class Diagram {
                 continue;
             }
             Plan.Place first = places.get(Wiring.ends(channel).getFirst());
-            boolean buffer = Wiring.isFifo(channel);
+            boolean buffer = Wiring.isBuffer(channel);
             String label = label(channel.primitive());
             int box = allShapes.size();
             allShapes.add(new Shape(
@@ -128,6 +128,7 @@ final class Diagram {
             case Primitive.Transformer transformer -> "= " + transformer.expression();
             case Primitive.Fifo fifo ->
                 "fifo<" + fifo.capacity() + ">" + (fifo.initial().isEmpty() ? "" : " full");
+            case Primitive.Keyed keyed -> keyed.source();
             case Primitive.Router _ -> "xrouter";
             case Primitive.Rules _ -> "#RBA";
             default -> Ascii.toLowerCase(primitive.getClass().getSimpleName());

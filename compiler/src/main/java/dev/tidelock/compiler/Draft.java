@@ -15,6 +15,8 @@ final class Draft {
     final List<End> ends = new ArrayList<>();
     final List<Cut> cuts = new ArrayList<>();
 
+    boolean feedsJoin;
+
     Draft(int region, int shard) {
         this.region = region;
         this.shard = shard;

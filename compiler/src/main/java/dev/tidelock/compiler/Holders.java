@@ -77,7 +77,7 @@ final class Holders {
         addBuffers(plan);
         StateNames cellNames = new StateNames(wiring);
         connector.channels().stream()
-                .filter(channel -> !Wiring.isFifo(channel))
+                .filter(channel -> !Wiring.isBuffer(channel))
                 .forEach(channel -> addChannel(channel, cellNames));
         circuitLimit = graph.size();
         totals = findTotals();
@@ -220,6 +220,31 @@ final class Holders {
             values.addBuffer(vertex, holder);
             found.add(new Found(holder, "", vertex, tokens, null));
         }
+        wiring.keyedBuffers().forEach(channel -> addKeyed(channel, bufferNames.buffer(channel)));
+    }
+
+    /** Only one of the same kind, with the same key and as many inputs, can take over its state. Its times and limits may change. */
+    private void addKeyed(Channel channel, String name) {
+        Primitive.Keyed keyed = (Primitive.Keyed) channel.primitive();
+        String sort = keyed.outputNames() + " of " + keyed.inputNames() + " by " + keyed.key();
+        int vertex = graph.add(Hashes.of(sort));
+        connect(vertex, channel, true);
+        if (!(keyed instanceof Primitive.Delay)) {
+            treatments.addExpression(vertex, channel);
+            treatments.addFallible(vertex, graph.label(vertex));
+        }
+        Holder holder = new Holder(End.Kind.POP, name, List.of(new Slot(name, keyed.capacity(), 0)), false);
+        values.addBuffer(vertex, holder);
+        found.add(new Found(holder, sort, vertex, 0, null));
+    }
+
+    private void connect(int vertex, Channel channel, boolean ordered) {
+        for (int index = 0; index < channel.inputs().size(); index++) {
+            graph.connect(channel.inputs().get(index), vertex, ordered ? index : 0);
+        }
+        for (int index = 0; index < channel.outputs().size(); index++) {
+            graph.connect(vertex, channel.outputs().get(index), ordered ? index : 0);
+        }
     }
 
     private void addChannel(Channel channel, StateNames names) {
@@ -230,12 +255,7 @@ final class Holders {
                         : labels.computeIfAbsent(
                                 primitive, _ -> Hashes.of(Json.write(primitive).toStringUtf8())));
         boolean ordered = primitive instanceof Primitive.Rules || primitive instanceof Primitive.PriorityMerger;
-        for (int index = 0; index < channel.inputs().size(); index++) {
-            graph.connect(channel.inputs().get(index), vertex, ordered ? index : 0);
-        }
-        for (int index = 0; index < channel.outputs().size(); index++) {
-            graph.connect(vertex, channel.outputs().get(index), ordered ? index : 0);
-        }
+        connect(vertex, channel, ordered);
         if (primitive instanceof Primitive.Filter
                 || primitive instanceof Primitive.Transformer
                 || primitive instanceof Primitive.Rules) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -34,6 +35,13 @@ final class Ranking {
 
     /** With the writers if they are all in one fragment, and otherwise where most of them meet. */
     private static Draft root(Collection<Draft> region) {
+        // Only a join's own shard can tell whether it has room for an item, and only the root decides all steps at its
+        // ends.
+        Optional<Draft> withJoin =
+                region.stream().filter(draft -> draft.feedsJoin).findAny();
+        if (withJoin.isPresent()) {
+            return withJoin.get();
+        }
         List<Draft> writers = having(End.Kind.PUT, region);
         if (writers.isEmpty()) {
             writers = having(End.Kind.POP, region);

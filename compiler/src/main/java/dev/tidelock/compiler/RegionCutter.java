@@ -113,7 +113,7 @@ final class RegionCutter {
     private void addEdges() {
         for (int vertex = wiring.nodeCount(); vertex < places.length; vertex++) {
             Channel channel = wiring.channel(vertex - wiring.nodeCount());
-            if (!Wiring.isFifo(channel) && pinsByRegionAndShard.containsKey(wiring.region(channel))) {
+            if (!Wiring.isBuffer(channel) && pinsByRegionAndShard.containsKey(wiring.region(channel))) {
                 int inputCost = channel.primitive() instanceof Primitive.Lossy ? LOSSY_INPUT_COST : WIRE_COST;
                 for (int node : channel.inputs()) {
                     add(new Edge(node, vertex, inputCost));

@@ -1,5 +1,6 @@
 package dev.tidelock.compiler;
 
+import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;
 import dev.tidelock.model.ConnectorLimits;
 import java.util.ArrayList;
@@ -40,6 +41,10 @@ final class RegionSpreader {
 
     private final Wiring wiring;
     private final Chains chains;
+
+    /** The fifos, and for each keyed buffer some that are too small to split, between its ends. */
+    private final List<Chains.Chain> ties;
+
     private final Shards shards;
     private final int[] nodeShards;
     private final long[] weights;
@@ -52,6 +57,12 @@ final class RegionSpreader {
         this.chains = chains;
         this.shards = shards;
         this.nodeShards = nodeShards;
+        ties = new ArrayList<>(chains.all());
+        for (Channel keyed : wiring.keyedBuffers()) {
+            Wiring.ends(keyed)
+                    .forEach(node ->
+                            ties.add(new Chains.Chain(keyed.inputs().getFirst(), node, 1, List.of(), List.of())));
+        }
         weights = new long[wiring.regionCount];
         joined = new DisjointSets(wiring.regionCount);
     }
@@ -108,7 +119,7 @@ final class RegionSpreader {
     }
 
     private void gather(long maxWeight) {
-        List<Chains.Chain> tightestFirst = chains.all().stream()
+        List<Chains.Chain> tightestFirst = ties.stream()
                 .filter(chain -> isFree(chain.from()) && isFree(chain.to()))
                 .sorted(Comparator.comparing(chains::maySplit).thenComparingInt(Chains.Chain::capacity))
                 .toList();
@@ -128,7 +139,7 @@ final class RegionSpreader {
                 cluster(port.node()).hasPort = true;
             }
         }
-        for (Chains.Chain chain : chains.all()) {
+        for (Chains.Chain chain : ties) {
             if (isFree(chain.from()) != isFree(chain.to())) {
                 boolean writerIsFree = isFree(chain.from());
                 Cluster cluster = cluster(writerIsFree ? chain.from() : chain.to());

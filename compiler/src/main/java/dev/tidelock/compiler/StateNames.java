@@ -26,6 +26,10 @@ final class StateNames {
         return unique(wiring.name(from) + ARROW + wiring.name(to));
     }
 
+    String buffer(Channel keyed) {
+        return buffer(keyed.inputs().getFirst(), keyed.outputs().getFirst());
+    }
+
     String cell(Channel channel, Primitive.Cell cell) {
         return unique(firstName(channel.inputs()) + ARROW + firstName(channel.outputs()) + ":$" + cell.name());
     }

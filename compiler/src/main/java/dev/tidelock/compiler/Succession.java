@@ -186,12 +186,15 @@ public final class Succession {
         return holders(old.beyond(oldProfiles(chosen)));
     }
 
-    /** The new holder of that name and kind, if puts can reach it and it takes over from none. */
-    public Optional<Holder> vacant(End.Kind kind, String name) {
+    /** The new holder of that name, if it can hold what the old one does, puts can reach it and it takes over from none. */
+    public Optional<Holder> vacant(Holder before, String name) {
+        List<String> sorts =
+                oldProfiles(before::equals).stream().map(Profile::sort).toList();
         return next.profiles.stream()
+                .filter(profile -> before.kind() == End.Kind.CELL || sorts.contains(profile.sort()))
                 .filter(profile -> profile.circuit() == NO_CIRCUIT && pairing.partner(profile) == null)
                 .map(Profile::holder)
-                .filter(holder -> holder.kind() == kind && holder.isNamed(name))
+                .filter(holder -> holder.kind() == before.kind() && holder.isNamed(name))
                 .findAny();
     }
 

@@ -33,7 +33,7 @@ final class Wiring {
                 lastReaders[node] = index;
             }
             channel.outputs().forEach(node -> writerCounts[node]++);
-            if (!isFifo(channel)) {
+            if (!isBuffer(channel)) {
                 ends(channel).forEach(node -> joined.join(firstNode(channel), node));
             }
         }
@@ -52,6 +52,10 @@ final class Wiring {
         }
     }
 
+    static boolean isBuffer(Channel channel) {
+        return isFifo(channel) || channel.primitive() instanceof Primitive.Keyed;
+    }
+
     static boolean isFifo(Channel channel) {
         return channel.primitive() instanceof Primitive.Fifo;
     }
@@ -65,6 +69,12 @@ final class Wiring {
     /** Whether the name is of a node of the main component, and not of one hidden in an instance. */
     static boolean isMain(String node) {
         return node.indexOf('/') < 0;
+    }
+
+    List<Channel> keyedBuffers() {
+        return connector.channels().stream()
+                .filter(channel -> channel.primitive() instanceof Primitive.Keyed)
+                .toList();
     }
 
     int nodeCount() {
@@ -83,7 +93,7 @@ final class Wiring {
         return regions[node];
     }
 
-    /** For a fifo, the region that writes to it. */
+    /** For a buffer, the region that writes to its first input. */
     int region(Channel channel) {
         return regions[firstNode(channel)];
     }

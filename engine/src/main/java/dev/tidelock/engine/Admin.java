@@ -126,7 +126,12 @@ public interface Admin {
     List<PartReport> report();
 
     /** Lists up to {@code limit} items of a buffer whose reading end is here, oldest first, once they are saved. */
-    void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
+    default void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
+        items(deployment, buffer, null, limit, saved);
+    }
+
+    /** With a key, as JSON text, only what a join or jobs holds for that. */
+    void items(long deployment, String buffer, @Nullable String key, int limit, Consumer<List<Value>> saved);
 
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);

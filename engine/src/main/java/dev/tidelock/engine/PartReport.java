@@ -38,6 +38,7 @@ public record PartReport(
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port
      * @param closedToNewClients why a port turns new clients away; null if it does not
+     * @param contents at a keyed buffer's first output, which reports for all of it: what it holds, in words
      */
     public record EndReport(
             int region,
@@ -55,7 +56,8 @@ public record PartReport(
             @Nullable StorageLimit storageLimit,
             @Nullable Long nextItem,
             List<ClientReport> clients,
-            @Nullable String closedToNewClients) {}
+            @Nullable String closedToNewClients,
+            @Nullable String contents) {}
 
     /**
      * Outcomes are kept for {@code done < seq < nextSeq}.

@@ -12,7 +12,7 @@ public final class Json {
 
     static {
         // Jackson does not look for the subtypes of a sealed interface by itself.
-        for (Class<?> sealed : new Class<?>[] {Primitive.class, Term.class, Guard.class}) {
+        for (Class<?> sealed : new Class<?>[] {Primitive.class, Primitive.Keyed.class, Term.class, Guard.class}) {
             MAPPER.registerSubtypes(sealed.getPermittedSubclasses());
         }
     }

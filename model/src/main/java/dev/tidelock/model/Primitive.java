@@ -2,6 +2,7 @@ package dev.tidelock.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The behaviour of a channel. Inputs and outputs are numbered from 0, each on their own. */
@@ -36,6 +37,100 @@ public sealed interface Primitive {
 
     /** A buffer. It takes if not full and gives if not empty, both judged before the step. */
     record Fifo(int capacity, List<Value> initial) implements Primitive {}
+
+    /**
+     * A buffer with keys or time. Like a fifo it parts regions. Its <i>ends</i> are numbered through its inputs and then its outputs.
+     */
+    sealed interface Keyed extends Primitive {
+        int capacity();
+
+        /** The CEL expression over {@code value} that gives an item's key. Empty if items have none. */
+        default String key() {
+            return "";
+        }
+
+        List<String> inputNames();
+
+        List<String> outputNames();
+
+        /** Whether what enters or leaves by that end is one of the things that {@link #capacity} counts. */
+        default boolean counts(int end) {
+            return true;
+        }
+
+        /** As it is written in Treo, without its nodes. */
+        String source();
+    }
+
+    /** A fifo that gives each item no sooner than so long after it came. */
+    record Delay(long millis, int capacity) implements Keyed {
+        @Override
+        public List<String> inputNames() {
+            return List.of("a");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("b");
+        }
+
+        @Override
+        public String source() {
+            return "delay<\"%s\", %s>".formatted(Times.format(millis), capacity);
+        }
+    }
+
+    /** Gathers one item from each of its inputs, by key. A group that is still open after so long leaves incomplete. */
+    record Join(String key, long millis, int capacity, int inputs) implements Keyed {
+        @Override
+        public List<String> inputNames() {
+            return IntStream.rangeClosed(1, inputs)
+                    .mapToObj(number -> "in[" + number + "]")
+                    .toList();
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("out", "late");
+        }
+
+        @Override
+        public String source() {
+            return "join<\"%s\", \"%s\", %s>".formatted(key, Times.format(millis), capacity);
+        }
+    }
+
+    /** Leases jobs to workers, one of each key at a time, until each has a result or has used up its tries. */
+    record Jobs(String key, long leaseMillis, int tries, int capacity) implements Keyed {
+        public static final int IN = 0;
+        public static final int RESULT = 1;
+        public static final int WORK = 2;
+        public static final int OUT = 3;
+        public static final int FAILED = 4;
+
+        @Override
+        public List<String> inputNames() {
+            return List.of("in", "result");
+        }
+
+        @Override
+        public List<String> outputNames() {
+            return List.of("work", "out", "failed");
+        }
+
+        @Override
+        public boolean counts(int end) {
+            return end != RESULT && end != WORK;
+        }
+
+        @Override
+        public String source() {
+            return "jobs<\"%s\", \"%s\", %s, %s>".formatted(key, Times.format(leaseMillis), tries, capacity);
+        }
+    }
+
+    /** Passes an item that the buffer can use at that input, and fails like an expression on any other. Only plans have it. */
+    record InletCheck(Keyed buffer, int input) implements Primitive {}
 
     /** A rule-based automaton: in a step, at most one of its rules fires. */
     record Rules(List<Cell> cells, List<Rule> rules) implements Primitive {}

@@ -1,7 +1,9 @@
 package dev.tidelock.treo;
 
+import com.google.common.base.Ascii;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Times;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -21,12 +23,17 @@ final class Builtins {
             case "xrouter" -> router(instance);
             case "filter" -> new Primitive.Filter(expression(instance, "condition", cel));
             case "transformer" -> new Primitive.Transformer(expression(instance, "expression", cel));
-            case "fifo" -> fifo(((Datum.Whole) argument(instance, "k")).value(), use);
+            case "fifo" -> new Primitive.Fifo(places(instance), List.of());
+            case "delay" -> new Primitive.Delay(millis(instance, "time", 0), places(instance));
+            case "join" -> join(instance, cel);
+            case "jobs" -> jobs(instance, cel);
             case "fifofull" ->
                 new Primitive.Fifo(1, List.of(argument(instance, "v").toItem(use)));
             default -> throw new IllegalStateException("no primitive " + instance.component.name());
         };
-        if (!(primitive instanceof Primitive.Transformer)
+        if (!(primitive instanceof Primitive.Transformer
+                        || primitive instanceof Primitive.Join
+                        || primitive instanceof Primitive.Jobs)
                 && !instance.marked("?").isEmpty()
                 && !instance.marked("!").isEmpty()) {
             Net.Node first = instance.boundary.getFirst().node();
@@ -42,17 +49,58 @@ final class Builtins {
         return new Primitive.Router();
     }
 
-    private static Primitive fifo(long capacity, ParserRuleContext use) {
-        if (capacity < 1) {
-            throw new Fault(use, "a fifo needs at least one place, but is given " + capacity);
+    private static Primitive join(Instance instance, CelSource cel) {
+        int inputs = instance.marked("?").size();
+        if (inputs == 0) {
+            throw new Fault(instance.use, "a join needs at least one input");
         }
-        Budget.limit(capacity, ConnectorLimits.FIFO_PLACES, use, "places in a fifo");
-        return new Primitive.Fifo((int) capacity, List.of());
+        Budget.limit(inputs, ConnectorLimits.JOIN_INPUTS, instance.use, "inputs of a join");
+        return new Primitive.Join(
+                expression(instance, "key", cel), millis(instance, "time", 0), places(instance), inputs);
+    }
+
+    private static Primitive jobs(Instance instance, CelSource cel) {
+        long tries = ((Datum.Whole) argument(instance, "tries")).value();
+        if (tries < 1) {
+            throw new Fault(instance.use, "a job needs at least one try, but is given " + tries);
+        }
+        Budget.limit(tries, ConnectorLimits.TRIES, instance.use, "tries of a job");
+        String key = text(instance, "key").isEmpty() ? "" : expression(instance, "key", cel);
+        return new Primitive.Jobs(key, millis(instance, "lease", 1), (int) tries, places(instance));
+    }
+
+    private static int places(Instance instance) {
+        long capacity = ((Datum.Whole) argument(instance, "k")).value();
+        String buffer = instance.component.name().equals("fifo") ? "a fifo" : "a buffer";
+        if (capacity < 1) {
+            throw new Fault(instance.use, buffer + " needs at least one place, but is given " + capacity);
+        }
+        Budget.limit(capacity, ConnectorLimits.FIFO_PLACES, instance.use, "places in " + buffer);
+        return (int) capacity;
+    }
+
+    private static long millis(Instance instance, String parameter, long least) {
+        String text = text(instance, parameter);
+        long millis = Times.parse(text).orElse(-1);
+        if (millis < least || millis > ConnectorLimits.MILLIS) {
+            throw new Fault(
+                    instance.use,
+                    "the %s \"%s\" must be from %s to %s, written like \"250ms\", \"30s\", \"5m\", \"2h\" or \"7d\""
+                            .formatted(
+                                    parameter,
+                                    Ascii.truncate(text, 40, "..."),
+                                    Times.format(least),
+                                    Times.format(ConnectorLimits.MILLIS)));
+        }
+        return millis;
     }
 
     private static String expression(Instance instance, String parameter, CelSource cel) {
-        String expression = ((Datum.Text) argument(instance, parameter)).value();
-        return cel.check(expression, List.of("value"), instance.use);
+        return cel.check(text(instance, parameter), List.of("value"), instance.use);
+    }
+
+    private static String text(Instance instance, String parameter) {
+        return ((Datum.Text) argument(instance, parameter)).value();
     }
 
     private static Datum argument(Instance instance, String parameter) {

@@ -44,7 +44,9 @@ final class Catchment {
                 continue;
             }
             Primitive primitive = wiring.primitive(channel);
-            boolean makes = primitive instanceof Primitive.Rules || primitive instanceof Primitive.SyncSpout;
+            boolean makes = primitive instanceof Primitive.Rules
+                    || primitive instanceof Primitive.SyncSpout
+                    || Values.regroups(primitive);
             count += makes ? ENDLESS : wiring.capacity(channel);
             if (makes || primitive instanceof Primitive.Transformer) {
                 altered.set(node);

@@ -7,6 +7,7 @@ import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -62,8 +63,9 @@ final class RouteFinder {
         }
     }
 
+    /** A join or jobs counts as one, since what leaves it cannot be told from one item. */
     private boolean isAutomaton(int channel) {
-        return wiring.primitive(channel) instanceof Primitive.Rules;
+        return wiring.primitive(channel) instanceof Primitive.Rules || Values.regroups(wiring.primitive(channel));
     }
 
     private boolean isTransformer(int channel) {
@@ -111,8 +113,11 @@ final class RouteFinder {
     /** Looks at the step that takes the item out of a buffer: whether it can be held up, and whether it can fail. */
     private void inspectExit(int buffer) {
         buffers.set(buffer);
+        // Its items may not be due yet.
+        drains &= !(wiring.primitive(buffer) instanceof Primitive.Keyed);
         Set<Integer> seen = new LinkedHashSet<>();
-        ArrayDeque<Integer> open = new ArrayDeque<>(List.of(wiring.node(wiring.outputs(buffer)[0])));
+        ArrayDeque<Integer> open = new ArrayDeque<>(
+                Arrays.stream(wiring.outputs(buffer)).mapToObj(wiring::node).toList());
         while (!open.isEmpty()) {
             int node = open.remove();
             if (!seen.add(node)) {

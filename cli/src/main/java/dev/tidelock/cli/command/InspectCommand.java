@@ -6,6 +6,7 @@ import dev.tidelock.model.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Parameters;
             "List a connector's buffered items, dead letters and uncollected outcomes.",
             "",
             "  tidelock inspect queue",
+            "  tidelock inspect release --key MSKU-42",
             "  tidelock inspect queue --limit 1000 --json"
         },
         description = "Changes nothing. `tidelock take CONNECTOR/dead-letter` takes a dead letter, and"
@@ -32,6 +34,14 @@ final class InspectCommand implements Callable<Integer> {
             description = "The most items to show of each buffer. Default: ${DEFAULT-VALUE}")
     int limit;
 
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            description =
+                    "List only what joins and jobs hold for this key. Write a string of digits with JSON's quotation marks.")
+    @Nullable
+    String key;
+
     @Mixin
     ClusterOption cluster;
 
@@ -41,7 +51,7 @@ final class InspectCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         // Values come as text, and are printed as they stand: parsing one could change it.
-        Inspect.Reply reply = cluster.call("inspect", new Inspect(connector, limit, true), Inspect.Reply.class);
+        Inspect.Reply reply = cluster.call("inspect", new Inspect(connector, limit, true, key), Inspect.Reply.class);
         Output.noteIfUnconfirmed(reply.unconfirmed());
         if (output.json) {
             Output.line(Output.oneLine(Json.write(reply).toStringUtf8()));
@@ -52,7 +62,7 @@ final class InspectCommand implements Callable<Integer> {
         return reply.unreachable().isEmpty() ? 0 : Failure.UNKNOWN;
     }
 
-    private static void print(Inspect.Reply reply) {
+    private void print(Inspect.Reply reply) {
         List<Inspect.BufferContent> listed = reply.buffers().stream()
                 .filter(buffer -> buffer.fill() == null || buffer.fill() > 0)
                 .toList();
@@ -89,12 +99,16 @@ final class InspectCommand implements Callable<Integer> {
         }
     }
 
-    private static void printItems(String heading, Inspect.BufferContent buffer) {
+    private void printItems(String heading, Inspect.BufferContent buffer) {
         List<Inspect.Item> items = buffer.items();
-        Output.line(heading + (items.isEmpty() ? "." : ", oldest first:"));
+        if (key == null) {
+            Output.line(heading + (items.isEmpty() ? "." : ", oldest first:"));
+        } else {
+            Output.line(heading + (items.isEmpty() ? ", and none was found for that key." : ", and for that key:"));
+        }
         items.forEach(
                 item -> Output.line("  " + Output.oneLine(item.value()) + (item.opaque() ? " (opaque bytes)" : "")));
-        if (buffer.fill() != null && buffer.fill() > items.size()) {
+        if (key == null && buffer.fill() != null && buffer.fill() > items.size()) {
             Output.line("  and " + (buffer.fill() - items.size()) + " more");
         }
     }

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Explanation;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
@@ -119,7 +120,7 @@ final class Inquiry {
     }
 
     private Optional<Layout.BufferPlace> buffer(String name) {
-        return Optional.ofNullable(buffers.get(name));
+        return Optional.ofNullable(buffers.get(Buffer.nameAt(name)));
     }
 
     /** A shard that sees an end through its offers knows that it is not ready, and only the end's own shard knows why. */

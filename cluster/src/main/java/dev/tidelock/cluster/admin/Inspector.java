@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tidelock.automaton.Keys;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
@@ -38,6 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks inside a deployed connector, for {@code inspect} and {@code describe}. It names the shards that are silent. */
 final class Inspector {
@@ -86,16 +88,22 @@ final class Inspector {
         }
         inspecting.acquireUninterruptibly();
         try {
-            return inspect(deployment, limit, request.asText(), unconfirmed);
+            return inspect(
+                    deployment,
+                    limit,
+                    request.key() == null ? null : Keys.named(request.key()),
+                    request.asText(),
+                    unconfirmed);
         } finally {
             inspecting.release();
         }
     }
 
-    private Inspect.Reply inspect(Deployment deployment, int limit, boolean asText, boolean unconfirmed) {
+    private Inspect.Reply inspect(
+            Deployment deployment, int limit, @Nullable String key, boolean asText, boolean unconfirmed) {
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
-        ItemCensus items = items(layout, ends, limit);
+        ItemCensus items = items(layout, ends, limit, key);
         List<Inspect.BufferContent> buffers = layout.buffers().stream()
                 .map(buffer -> new Inspect.BufferContent(
                         buffer.name(),
@@ -203,14 +211,14 @@ final class Inspector {
         return nodes;
     }
 
-    private ItemCensus items(Layout layout, EndCensus ends, int limit) {
+    private ItemCensus items(Layout layout, EndCensus ends, int limit, @Nullable String key) {
         ItemCensus items = new ItemCensus(
                 layout,
                 layout.buffers().stream()
                         .sorted(Comparator.comparing(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name())))
                         .toList(),
                 ends);
-        items.take(limit, calls, leaderCalls, PATIENCE);
+        items.take(limit, key, calls, leaderCalls, PATIENCE);
         return items;
     }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The oldest items of a connector's buffers, as many as fit in a few megabytes. It asks for no more than that at a time. */
 final class ItemCensus {
@@ -41,12 +42,12 @@ final class ItemCensus {
         }
     }
 
-    void take(int limit, Calls calls, LeaderCalls leaderCalls, Duration patience) {
+    void take(int limit, @Nullable String key, Calls calls, LeaderCalls leaderCalls, Duration patience) {
         while (bytes < BYTES && !unasked.isEmpty()) {
             Map<Layout.BufferPlace, Long> wave = nextWave();
             Map<Layout.BufferPlace, Queries.Items> answers = calls.answers(wave.keySet(), buffer -> {
                 var part = new Queries.PartOf(buffer.reader().shard(), layout.id());
-                var question = new Queries.ItemsOf(part, buffer.name(), limit, wave.getOrDefault(buffer, 0L));
+                var question = new Queries.ItemsOf(part, buffer.name(), limit, wave.getOrDefault(buffer, 0L), key);
                 return leaderCalls.call(part.shard(), Queries.ITEMS, question, patience);
             });
             answers.forEach((buffer, answer) -> {

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport.ClientReport;
 import dev.tidelock.engine.PartReport.EndReport;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,6 +116,13 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         return new Why.Cause("over-limit", name, leaders.lastKnown(shard), stored.orElse(text));
     }
 
+    /** What the keyed buffer with that end holds, if anything. */
+    private Optional<String> contents(String end) {
+        return Optional.ofNullable(ends.get(End.Kind.POP, Buffer.nameAt(end)))
+                .map(EndReport::contents)
+                .filter(held -> !held.isEmpty());
+    }
+
     private String place(String port) {
         return deployment.name() + "/" + port;
     }
@@ -127,8 +135,13 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         return switch (cause.kind()) {
             case NO_PUT -> saying.apply("no put is waiting at " + place(name));
             case NO_TAKE -> saying.apply("no take is waiting at " + place(name));
-            case BUFFER_FULL -> saying.apply("buffer " + name + " is full");
-            case BUFFER_EMPTY -> saying.apply("buffer " + name + " is empty");
+            case BUFFER_FULL ->
+                saying.apply("buffer " + Buffer.nameAt(name) + " is full"
+                        + contents(name).map(held -> " (" + held + ")").orElse(""));
+            case BUFFER_EMPTY ->
+                saying.apply(contents(name)
+                        .map(held -> "buffer " + name + " has nothing to give yet (" + held + ")")
+                        .orElse("buffer " + Buffer.nameAt(name) + " is empty"));
             case BUFFER_UNREAD -> saying.apply("the next item of buffer " + name + " has yet to be read from the disk");
             case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
             case OVER_LIMIT -> overLimit(name, cause.shard());

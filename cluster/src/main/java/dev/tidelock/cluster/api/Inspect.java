@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit the most items to show of each buffer; 0 for the default
  * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
+ * @param key if not null, only what joins and jobs hold for this key is listed. It is read as JSON if it is a number or has quotation marks.
  */
-public record Inspect(String connector, int limit, boolean asText) {
+public record Inspect(
+        String connector,
+        int limit,
+        boolean asText,
+        @Nullable String key) {
+    public Inspect(String connector, int limit, boolean asText) {
+        this(connector, limit, asText, null);
+    }
+
     /** {@code unreachable} names, in words, the parts that did not answer. Their ports are left out. See {@link Status.Reply} for {@code unconfirmed}. */
     public record Reply(
             String connector,

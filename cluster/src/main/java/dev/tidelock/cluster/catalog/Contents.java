@@ -56,6 +56,7 @@ public final class Contents {
             switch (atom.primitive()) {
                 case Primitive.Filter filter -> addExpression(filter.expression(), List.of());
                 case Primitive.Transformer transformer -> addExpression(transformer.expression(), List.of());
+                case Primitive.InletCheck check -> addExpression(check.buffer().key(), List.of());
                 case Primitive.Rules automaton -> {
                     automaton.cells().forEach(cell -> add(cell.initial()));
                     automaton.rules().forEach(this::add);

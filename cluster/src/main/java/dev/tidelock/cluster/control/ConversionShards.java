@@ -55,7 +55,8 @@ record ConversionShards(Rollout rollout, Calls calls, LeaderCalls leaders) imple
                 new Queries.PartOf(buffer.shard(), layout.id()),
                 buffer.stock().name(),
                 Math.toIntExact(buffer.stock().items()),
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                null);
         return leaders.call(buffer.shard(), Queries.ITEMS, question, ORDER_PATIENCE).all().stream()
                 .map(Queries.Item::json)
                 .toList();

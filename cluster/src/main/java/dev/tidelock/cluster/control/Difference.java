@@ -75,6 +75,9 @@ final class Difference {
     }
 
     private static String primitive(Primitive primitive) {
+        if (primitive instanceof Primitive.Keyed keyed) {
+            return keyed.source();
+        }
         String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         return name
                 + switch (primitive) {

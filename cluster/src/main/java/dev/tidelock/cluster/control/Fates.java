@@ -141,7 +141,7 @@ final class Fates {
         Holder before = match.before();
         return chosenHeir(before)
                 .filter(name -> match.heir() == null || !before.isNamed(name))
-                .flatMap(name -> succession.vacant(before.kind(), name))
+                .flatMap(name -> succession.vacant(before, name))
                 .filter(heir -> kept.stream().noneMatch(other -> heir.equals(other.heir())))
                 .map(match::withHeir)
                 .orElse(match);

@@ -208,8 +208,8 @@ public final class Layouts {
             Object node = new Node(place, end.node());
             switch (end.kind()) {
                 case PUT -> flow.putEdge(PUTS, node);
-                case POP -> flow.putEdge(end.name(), node);
-                case PUSH -> flow.putEdge(end.node() == End.NO_NODE ? PUTS : node, end.name());
+                case POP -> flow.putEdge(Buffer.nameAt(end.name()), node);
+                case PUSH -> flow.putEdge(end.node() == End.NO_NODE ? PUTS : node, Buffer.nameAt(end.name()));
                 case TAKE, CELL -> {}
             }
         }

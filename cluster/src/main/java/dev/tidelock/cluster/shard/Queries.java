@@ -46,8 +46,13 @@ public final class Queries {
     /** See {@link Admin#streams}. */
     public record Streams(Map<String, Set<String>> byPort) {}
 
-    /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. */
-    public record ItemsOf(PartOf part, String buffer, int limit, long bytes) {}
+    /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. See {@link Admin#items} for the key. */
+    public record ItemsOf(
+            PartOf part,
+            String buffer,
+            int limit,
+            long bytes,
+            @Nullable String key) {}
 
     /** They end after about a megabyte. */
     public record Items(List<Item> all) {}
@@ -185,7 +190,7 @@ public final class Queries {
         List<Value> values = look(
                 part.shard(),
                 PATIENCE,
-                (admin, done) -> admin.items(part.deployment(), of.buffer(), of.limit(), done::complete));
+                (admin, done) -> admin.items(part.deployment(), of.buffer(), of.key(), of.limit(), done::complete));
         if (values.isEmpty()
                 && ends(part).all().stream().noneMatch(end -> end.name().equals(of.buffer()))) {
             throw new ClusterException(

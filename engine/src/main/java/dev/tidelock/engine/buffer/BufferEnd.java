@@ -2,6 +2,7 @@ package dev.tidelock.engine.buffer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.end.Hold;
@@ -20,10 +21,12 @@ import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
@@ -34,12 +37,22 @@ public final class BufferEnd extends OwnEnd {
     /** Each refused put may cost an evaluation for each. */
     private static final int MOST_ITEMS_TRIED = 256;
 
+    private static final BufferEnd[] NO_ENDS = {};
+
     public final Buffer buffer;
     final Lane lane;
 
     /** The other end of a whole buffer. */
     @Nullable
     BufferEnd twin;
+
+    /** The ends that a step here can change at once, and those whose steps can change this one. In a whole fifo, both are its twin. */
+    private BufferEnd[] affected = NO_ENDS;
+
+    private BufferEnd[] affecting = NO_ENDS;
+
+    /** Only at an end of a keyed buffer that steps use. Its twin is then hidden inside the buffer. */
+    private @Nullable Coupling coupling;
 
     /** The way to the other half of a split buffer. */
     @Nullable
@@ -65,6 +78,31 @@ public final class BufferEnd extends OwnEnd {
         this.weight = kind() == End.Kind.PUSH || buffer.writerShard() != buffer.readerShard() ? new Weight() : null;
     }
 
+    /** Makes it an end of a keyed buffer, whose steps can change those other ends. */
+    public void couple(Coupling toBuffer, List<BufferEnd> others) {
+        coupling = toBuffer;
+        others.forEach(this::affect);
+    }
+
+    void pair(BufferEnd other) {
+        twin = other;
+        if (buffer.keyed() == null) {
+            affect(other);
+        }
+    }
+
+    private void affect(BufferEnd other) {
+        affected = ObjectArrays.concat(affected, other);
+        other.affecting = ObjectArrays.concat(other.affecting, this);
+    }
+
+    /** Its keyed buffer may have moved items. */
+    public void contentsChanged() {
+        weigh();
+        lane.refresh();
+        changed();
+    }
+
     public boolean isSplit() {
         return half != null;
     }
@@ -76,7 +114,12 @@ public final class BufferEnd extends OwnEnd {
 
     /** Items below this index fit into the buffer, if its reading end is here. */
     long placesLimit() {
-        return isOverLimit() ? store.items().end() : store.items().start() + buffer.capacity();
+        if (isOverLimit()) {
+            return store.items().end();
+        }
+        return coupling == null || kind() == End.Kind.POP
+                ? store.items().start() + buffer.capacity()
+                : store.items().end() + coupling.room();
     }
 
     @Override
@@ -91,38 +134,77 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isOutOfService() {
-        return super.isOutOfService() || (twin != null && twin.reasons > 0);
+        return super.isOutOfService() || isReliedOnElsewhere() || isStale();
+    }
+
+    private boolean isReliedOnElsewhere() {
+        for (BufferEnd other : affected) {
+            if (other.reasons > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The ends on which rounds rely, and which a step here would change. */
+    private Stream<BufferEnd> blockers() {
+        return Arrays.stream(affected).filter(other -> other.reasons > 0);
+    }
+
+    private boolean isDecidedSoon() {
+        return owner == null || region.reaches(owner.shard());
+    }
+
+    private boolean isStale() {
+        return coupling != null && coupling.isStale();
+    }
+
+    @Override
+    public boolean accepts(Value item) {
+        return coupling == null || coupling.accepts(item);
+    }
+
+    @Override
+    public boolean mayAccept(Value item) {
+        return accepts(item) || requireNonNull(coupling).isCrowded();
     }
 
     @Override
     public boolean isBlockedBriefly() {
-        return twin != null
-                && twin.reasons > 0
-                && twin.owner != null
-                && twin.region.reaches(twin.owner.shard())
+        return (isStale()
+                        ? isDecidedSoon() && Arrays.stream(affecting).allMatch(BufferEnd::isDecidedSoon)
+                        : isReliedOnElsewhere())
+                && blockers().allMatch(BufferEnd::isDecidedSoon)
                 && !broken
                 && !super.isOutOfService();
     }
 
     @Override
     public boolean outranksBlocker(Chain chain) {
-        return twin != null && (region.id == twin.region.id ? chain.equals(twin.owner) : region.id < twin.region.id);
+        return blockers()
+                .allMatch(other ->
+                        region.id == other.region.id ? chain.equals(other.owner) : region.id < other.region.id);
     }
 
     /** A step may rely on one end of a buffer and use the other. */
     @Override
     public boolean hasRoomFor(RoundId round) {
         return super.hasRoomFor(round)
-                && (twin == null
-                        || twin.reasons == 0
-                        || (Chain.of(round).equals(twin.owner) && twin.lastRound == round.number()));
+                && (!isReliedOnElsewhere()
+                        || blockers()
+                                .allMatch(other ->
+                                        Chain.of(round).equals(other.owner) && other.lastRound == round.number()));
     }
 
     @Override
     public boolean isKnown() {
+        for (BufferEnd other : affecting) {
+            if (other.uses > 0 || other.reserved > 0) {
+                return false;
+            }
+        }
         return twin != null
-                && twin.uses == 0
-                && twin.reserved == 0
+                && (coupling == null || coupling.isExact())
                 && yielding == null
                 && !awaitsDisk()
                 && !(kind() == End.Kind.PUSH && isOverLimit());
@@ -145,6 +227,9 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean awaitsDisk() {
+        if (coupling != null && coupling.hasMore() && !lane.isFree()) {
+            return true;
+        }
         var items = store.items();
         return items.hasChunks()
                 && kind() == End.Kind.POP
@@ -278,16 +363,16 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public void needRefused() {
-        if (twin != null && twin.reasons > 0 && twin.yielding == null) {
-            twin.yielding = region.context.timers.after(RETURN_NANOS, twin::stopYielding);
-            twin.changed();
-        }
+        blockers().filter(other -> other.yielding == null).forEach(other -> {
+            other.yielding = region.context.timers.after(RETURN_NANOS, other::stopYielding);
+            other.changed();
+        });
     }
 
     @Override
     public void needMet() {
-        if (twin != null) {
-            twin.stopYielding();
+        for (BufferEnd other : affected) {
+            other.stopYielding();
         }
     }
 
@@ -302,8 +387,14 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public void holdsChanged() {
         super.holdsChanged();
-        if (twin != null) {
-            twin.changed();
+        for (BufferEnd other : affected) {
+            other.changed();
+        }
+        if (coupling != null) {
+            for (BufferEnd other : affecting) {
+                other.changed();
+            }
+            coupling.holdsChanged();
         }
     }
 
@@ -311,8 +402,10 @@ public final class BufferEnd extends OwnEnd {
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         weigh();
         super.applied(use, effect, durable);
-        if (twin != null) {
-            twin.stopYielding();
+        needMet();
+        if (coupling != null) {
+            coupling.used(use.stepId());
+        } else if (twin != null) {
             twin.lane.refresh();
             if (kind() == End.Kind.POP) {
                 twin.noteFreed(1);
@@ -421,7 +514,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         public boolean hasMore() {
-            return limit() < store.items().end();
+            return limit() < store.items().end() || (coupling != null && coupling.hasMore());
         }
 
         @Override

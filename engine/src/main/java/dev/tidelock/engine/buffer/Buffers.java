@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Items;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,7 +103,7 @@ public final class Buffers {
     }
 
     private void join(List<OwnEnd> ends) {
-        Map<String, BufferEnd> firstEnds = new HashMap<>();
+        Map<Items, BufferEnd> firstEnds = new HashMap<>();
         Map<Integer, ItemWindow> windows = new HashMap<>();
         for (OwnEnd own : ends) {
             if (own instanceof BufferEnd end) {
@@ -110,9 +111,10 @@ public final class Buffers {
                     end.half = BufferHalf.of(end, peer -> windows.computeIfAbsent(peer, _ -> new ItemWindow()));
                     halves.put(end.buffer.name(), end.half);
                 }
-                end.twin = firstEnds.putIfAbsent(end.buffer.name(), end);
-                if (end.twin != null) {
-                    end.twin.twin = end;
+                BufferEnd twin = firstEnds.putIfAbsent(end.store.items(), end);
+                if (twin != null) {
+                    end.pair(twin);
+                    twin.pair(end);
                 }
                 end.weigh();
                 end.lane.refresh();

@@ -146,7 +146,11 @@ public final class Round {
     }
 
     void countUnreserved(int change) {
-        sinks.forEach(sink -> sink.unreserved += change);
+        sinks.forEach(sink -> {
+            sink.unreserved += change;
+            sink.holdsChanged();
+            sink.changed();
+        });
     }
 
     public long number() {

@@ -58,7 +58,7 @@ public final class Arrivals {
         }
         PartStore part = requireNonNull(filling.get(deployment));
         Consumer<Effect> write = clients ? effect -> updateClient(part, effect) : effect -> journal.write(part, effect);
-        delivery.pieces().forEach(piece -> RecordReader.read(piece, write));
+        delivery.pieces().forEach(piece -> RecordReader.readInto(part::resolve, piece, write));
         Stage stage = switch (delivery.portion()) {
             case ALL -> delivery.last() ? Stage.RUNNING : Stage.FILLING;
             case STOCK -> delivery.last() ? Stage.STOCKED : Stage.FILLING;
@@ -135,7 +135,7 @@ public final class Arrivals {
             End end = stored.end();
             if (end.kind() == End.Kind.CELL) {
                 journal.write(part, new Effect.Use(stored.index(), 0, 0, 0, end.initial(), null));
-            } else if (end.kind() == End.Kind.POP) {
+            } else if (end.kind() == End.Kind.POP && stored.keyed() == null) {
                 List<Value> items = requireNonNull(initialItems.get(end.name()));
                 journal.write(part, new Effect.Restart(stored.index(), -items.size()));
                 items.forEach(item -> journal.write(part, new Effect.Append(stored.index(), item)));

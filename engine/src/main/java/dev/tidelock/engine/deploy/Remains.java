@@ -3,6 +3,7 @@ package dev.tidelock.engine.deploy;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -22,9 +23,24 @@ public final class Remains {
                 .forEach(held -> pending.computeIfAbsent(held.use().end(), _ -> new ArrayList<>())
                         .add(held.use()));
         return part.ends().stream()
-                .filter(stored -> !stored.end().kind().port())
-                .map(stored -> after(stored, pending.getOrDefault(stored.index(), List.of())))
+                .filter(stored -> !stored.end().kind().port() && !stored.isBehindFace())
+                .map(stored -> stored.keyed() != null
+                        ? after(stored.keyed(), pending)
+                        : after(stored, pending.getOrDefault(stored.index(), List.of())))
                 .toList();
+    }
+
+    /** An item that is on its way into a join counts as a group of its own. */
+    private static Stock after(KeyedStore keyed, Map<Integer, List<Effect.Use>> pending) {
+        long held = keyed.held();
+        for (int end = 0; end < keyed.outer.size(); end++) {
+            int uses = keyed.definition.counts(end)
+                    ? pending.getOrDefault(keyed.outer.get(end).index(), List.of())
+                            .size()
+                    : 0;
+            held += end < keyed.inputs() ? uses : -uses;
+        }
+        return new Stock(End.Kind.POP, keyed.buffer.name(), held, 0, -held);
     }
 
     private static Stock after(EndStore stored, List<Effect.Use> uses) {

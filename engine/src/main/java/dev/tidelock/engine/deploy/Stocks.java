@@ -9,6 +9,7 @@ import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
@@ -46,7 +47,7 @@ public final class Stocks {
                     : part.stage() != Stage.DISCARDED
                             && (end.kind() != End.Kind.PUSH
                                     || (stored.items().size() > 0 && split.contains(end.name())));
-            if (counted) {
+            if (counted && stored.keyed() == null) {
                 stocks.add(new Stock(
                         end.kind(),
                         end.name(),
@@ -56,10 +57,18 @@ public final class Stocks {
                         isFigure(stored)));
             }
         }
+        if (part.stage() != Stage.DISCARDED) {
+            part.keyed().forEach(buffer -> stocks.add(count(buffer)));
+        }
         part.orphans()
                 .forEach(kept -> stocks.add(new Stock(
                         kept.kind(), kept.name(), kept.items(), kept.packed().size(), 0)));
         return stocks;
+    }
+
+    /** Its items leave in no fixed order, so all count as ones that the deployment may have begun with. */
+    private static Stock count(KeyedStore keyed) {
+        return new Stock(End.Kind.POP, keyed.buffer.name(), keyed.held(), keyed.heapBytes(), -keyed.held());
     }
 
     /** All that the part holds now, its unfinished rounds included, for the same part on another shard. */
@@ -91,6 +100,8 @@ public final class Stocks {
                 run.add(portion == Portion.CLIENTS ? List.of() : adopt(orphan, move.end()));
             } else if (stored == null) {
                 return null;
+            } else if (stored.keyed() != null) {
+                run.add(stored.keyed().describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {
                 run.add(portion == Portion.STOCK ? List.of() : List.of(orphan(stored, scratch)));
             } else if (move.kind().port() || move.kind() == End.Kind.CELL) {
@@ -142,6 +153,7 @@ public final class Stocks {
 
     /** Drops what the buffers and cells hold. */
     public static void empty(PartStore part, Consumer<Effect> out) {
+        part.keyed().forEach(buffer -> buffer.empty(out));
         for (EndStore stored : part.ends()) {
             if (stored.holdsValue()) {
                 out.accept(new Effect.Use(stored.index(), 0, 0, 0, null, null));

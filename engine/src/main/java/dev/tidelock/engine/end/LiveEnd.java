@@ -170,6 +170,16 @@ public abstract class LiveEnd {
         return List.of();
     }
 
+    /** See {@link dev.tidelock.automaton.Ends#accepts}. Any thread may ask, and then gets only a guess. */
+    public boolean accepts(Value item) {
+        return true;
+    }
+
+    /** Whether it accepts the item, or may as soon as the steps under way are over. */
+    public boolean mayAccept(Value item) {
+        return true;
+    }
+
     /** The size of the largest value for which a cell has memory. */
     public int cellRoom() {
         return Integer.MAX_VALUE;

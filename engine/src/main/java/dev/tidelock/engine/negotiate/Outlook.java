@@ -31,6 +31,11 @@ class Outlook implements Ends {
         return view.drops(end);
     }
 
+    @Override
+    public boolean accepts(int end, Value item) {
+        return view.end(end).mayAccept(item);
+    }
+
     /** What rounds make uncertain will be certain when they are over. */
     @Override
     public boolean certain(int index) {

@@ -8,12 +8,16 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view's ends at one instant, for a search on another thread. Like an offer it grows stale, so its steps are checked. */
 final class Snapshot implements Ends {
+    /** With more, no step that relies on a reason is trusted. */
+    private static final int MOST_TURNED_DOWN = 1024;
+
     /** The first free item of a lane. */
     private record Head(Lane lane, long index, Value item, long since) {
         @SuppressWarnings("ReferenceEquality")
@@ -34,6 +38,7 @@ final class Snapshot implements Ends {
 
     private final View view;
     private final List<State> states;
+    private final List<Map.Entry<Integer, Value>> turnedDown = new ArrayList<>(0);
 
     Snapshot(View view) {
         this.view = view;
@@ -48,6 +53,16 @@ final class Snapshot implements Ends {
     @Override
     public int cellRoom(int end) {
         return states.get(end).cellRoom();
+    }
+
+    /** A join's table is too large to copy, so the answers are checked afterwards. */
+    @Override
+    public boolean accepts(int end, Value item) {
+        boolean accepts = view.accepts(end, item);
+        if (!accepts && turnedDown.size() <= MOST_TURNED_DOWN) {
+            turnedDown.add(Map.entry(end, item));
+        }
+        return accepts;
     }
 
     @Override
@@ -93,9 +108,16 @@ final class Snapshot implements Ends {
     /** Whether all that the step uses or relies on is still as it was. */
     boolean stillAllows(Step step) {
         for (int use = 0; use < step.uses(); use++) {
-            if (!stillTakesPart(step.end(use), step.choice(use))) {
+            Value item = step.value(use);
+            if (!stillTakesPart(step.end(use), step.choice(use))
+                    || (item != null && !view.accepts(step.end(use), item))) {
                 return false;
             }
+        }
+        if (step.reasons() > 0
+                && (turnedDown.size() > MOST_TURNED_DOWN
+                        || turnedDown.stream().anyMatch(asked -> view.accepts(asked.getKey(), asked.getValue())))) {
+            return false;
         }
         return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged)
                 && IntStream.range(0, step.partners())

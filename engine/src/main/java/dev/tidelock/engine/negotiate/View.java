@@ -124,6 +124,11 @@ final class View implements Ends {
     }
 
     @Override
+    public boolean accepts(int end, Value item) {
+        return ends[end].accepts(item);
+    }
+
+    @Override
     public boolean drops(int end) {
         return !ends[end].isWanted();
     }

@@ -10,12 +10,14 @@ import dev.tidelock.engine.end.CellEnd;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.store.Weight;
@@ -49,6 +51,7 @@ final class AssembledPart {
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
+    private final Map<String, KeyedBuffer> keyed = new LinkedHashMap<>(0);
     private final Buffers buffers;
     private final Set<Integer> gone = new HashSet<>(0);
 
@@ -89,6 +92,11 @@ final class AssembledPart {
     }
 
     @Nullable
+    KeyedBuffer keyed(String name) {
+        return keyed.get(name);
+    }
+
+    @Nullable
     PortEnd port(String name) {
         return ports.get(name);
     }
@@ -110,6 +118,7 @@ final class AssembledPart {
         if (store.stage() == stage || !live.isAlive()) {
             return;
         }
+        keyed.values().forEach(KeyedBuffer::beforeStage);
         if (stage == Stage.DISCARDED || stage == Stage.LEFT) {
             giveUpMemory();
         }
@@ -235,6 +244,11 @@ final class AssembledPart {
             fragment.ends().forEach(end -> addEnd(region, definitions));
             region.schedule();
         }
+        for (KeyedStore stored : store.keyed()) {
+            KeyedBuffer buffer = new KeyedBuffer(live, stored, ends);
+            keyed.put(stored.buffer.name(), buffer);
+            ends.addAll(buffer.hiddenEnds);
+        }
     }
 
     private void forEachClient(Consumer<ClientLane> work) {
@@ -247,7 +261,8 @@ final class AssembledPart {
         int index = region.own.ends.size();
         OwnEnd end = switch (stored.end().kind()) {
             case PUT, TAKE -> ports.computeIfAbsent(name, absent -> new PortEnd(stored, region, index));
-            case PUSH, POP -> new BufferEnd(stored, region, index, requireNonNull(definitions.get(name)));
+            case PUSH, POP ->
+                new BufferEnd(stored, region, index, requireNonNull(definitions.get(Buffer.nameAt(name))));
             case CELL -> new CellEnd(stored, region, index);
         };
         ends.add(end);

@@ -9,6 +9,7 @@ import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.negotiate.Inquiry;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
@@ -33,7 +34,10 @@ final class Inspection {
                 part.isOutOfStep(),
                 part.store.prepared().size(),
                 part.live.steps,
-                part.ends().stream().map(Inspection::report).toList());
+                part.ends().stream()
+                        .filter(end -> !(end.region instanceof KeyedBuffer))
+                        .map(end -> report(part, end))
+                        .toList());
     }
 
     static void why(AssembledRegion region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
@@ -65,7 +69,7 @@ final class Inspection {
         });
     }
 
-    private static PartReport.EndReport report(OwnEnd end) {
+    private static PartReport.EndReport report(AssembledPart part, OwnEnd end) {
         List<PartReport.ClientReport> clients = new ArrayList<>();
         long waiting = end.store.holdsValue() ? 1 : end.store.items().size();
         if (end instanceof PortEnd port) {
@@ -82,6 +86,20 @@ final class Inspection {
         Long nextItem = end instanceof BufferEnd buffered && buffered.isSplit()
                 ? end.store.items().end()
                 : null;
+        long heldBytes = end.store.items().bytes();
+        double fullness = end instanceof BufferEnd buffered ? buffered.fullness() : 0;
+        KeyedBuffer keyed =
+                end.store.keyed() == null || end.store.isBehindFace() ? null : part.keyed(end.definition.name());
+        if (keyed != null) {
+            waiting = keyed.store.held();
+            heldBytes = keyed.store.bytes();
+            fullness = keyed.fullness();
+        } else if (end.store.isBehindFace()) {
+            waiting = 0;
+            heldBytes = 0;
+            capacity = 0;
+            fullness = 0;
+        }
         return new PartReport.EndReport(
                 end.region.id,
                 end.kind(),
@@ -91,14 +109,15 @@ final class Inspection {
                 end.refused,
                 end.lastRefusal,
                 waiting,
-                end.store.items().bytes(),
+                heldBytes,
                 capacity,
-                end instanceof BufferEnd buffered ? buffered.fullness() : 0,
+                fullness,
                 end.isOverLimit(),
                 end instanceof BufferEnd buffered ? buffered.storageLimit() : null,
                 nextItem,
                 clients,
-                end instanceof PortEnd port ? port.whyClosedToNewClients() : null);
+                end instanceof PortEnd port ? port.whyClosedToNewClients() : null,
+                keyed == null ? null : keyed.summary());
     }
 
     private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {

@@ -25,6 +25,7 @@ import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.deploy.Verdicts;
 import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.move.Moves;
 import dev.tidelock.engine.part.Budget;
@@ -379,9 +380,15 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
+    public void items(long deployment, String buffer, @Nullable String key, int limit, Consumer<List<Value>> saved) {
         AssembledPart part = parts.get(deployment);
-        for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
+        KeyedBuffer keyed = part == null ? null : part.keyed(buffer);
+        if (keyed != null) {
+            List<Value> found = keyed.contents(key, limit);
+            context.afterCommit(() -> saved.accept(found));
+            return;
+        }
+        for (OwnEnd end : part == null || key != null ? List.<OwnEnd>of() : part.ends()) {
             if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
                 new Peek(context, end.store.items(), limit, saved).collect();
                 return;

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
@@ -175,7 +176,32 @@ public sealed interface Effect {
     /** A buffer's undated items, but for the last {@code newer}, began to come at this time by their leader's clock. */
     record Stamp(int end, long newer, long epochMillis) implements Effect {}
 
-    /** The other half of a split buffer has saved the items below {@code index}. */
+    /** A change to the table of the {@link KeyedStore} whose face is {@code end}. */
+    sealed interface OnTable extends Effect {
+        int end();
+    }
+
+    /**
+     * Adds or replaces a row. Its buffer's kind gives the fields their meaning.
+     *
+     * @param keptItems so many of the row's items stay, before {@code items}
+     */
+    record Row(int end, long id, String key, long timeNanos, ImmutableLongArray marks, int keptItems, List<Value> items)
+            implements OnTable {}
+
+    record DropRow(int end, long id) implements OnTable {}
+
+    record DropRows(int end) implements OnTable {}
+
+    /**
+     * Sets a table's clock and counts.
+     *
+     * @param surplus how many more things the buffer holds than its queues do
+     * @param cursor has the meaning that the buffer's kind gives it
+     */
+    record Tally(int end, long timeNanos, long surplus, long cursor) implements OnTable {}
+
+    /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 
     /**

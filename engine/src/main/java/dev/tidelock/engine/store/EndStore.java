@@ -22,6 +22,11 @@ public final class EndStore {
     private final Items items;
     private final Sharing sharing;
     private final End.Kind kind;
+
+    /** The keyed buffer to which it belongs. */
+    @Nullable
+    KeyedStore keyed;
+
     private @Nullable Value content;
     private Effect.@Nullable Credit credit;
 
@@ -55,6 +60,21 @@ public final class EndStore {
     public void forEachChunk(Consumer<Chunk> work) {
         items.forEachChunk(work);
         ledgers().forEach(ledger -> ledger.forEachChunk(work));
+    }
+
+    public @Nullable KeyedStore keyed() {
+        return keyed;
+    }
+
+    /** Whether it is of a keyed buffer, for which another end stands. */
+    public boolean isBehindFace() {
+        return keyed != null && !keyed.face().equals(this);
+    }
+
+    /** The other side of a buffer's queue, or of a further one. */
+    EndStore opposite(int otherIndex, Items queue) {
+        End.Kind side = kind == End.Kind.PUSH ? End.Kind.POP : End.Kind.PUSH;
+        return new EndStore(otherIndex, new End(side, end.name() + ":", End.NO_NODE, false, null), queue, sharing);
     }
 
     public End end() {

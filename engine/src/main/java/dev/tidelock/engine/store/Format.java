@@ -59,6 +59,10 @@ public final class Format {
     static final int SAVE_AT = 39;
     static final int SEAL = 41;
     static final int APPEND_CHUNK = 42;
+    static final int ROW = 70;
+    static final int DROP_ROW = 71;
+    static final int DROP_ROWS = 72;
+    static final int TALLY = 73;
     static final int STAMP = 50;
     static final int TAKE_SEALED = 51;
     static final int TAKE_FROM_SAME_CHUNK = 52;

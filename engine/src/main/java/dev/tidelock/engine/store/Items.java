@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,11 @@ public final class Items {
         return tail.end();
     }
 
+    /** The items up to {@link #loadedEnd}. */
+    public Stream<Value> loaded() {
+        return LongStream.range(start(), loadedEnd()).mapToObj(this::at);
+    }
+
     public long tailStart() {
         return tail.start();
     }
@@ -102,6 +108,12 @@ public final class Items {
                         .limit(most)
                         .takeWhile(segment -> !segment.isLoose() && segment.start() > loadedEnd)
                         .toList();
+    }
+
+    /** The segment of an item that is not in the heap. Null if it is, so that {@link #at} gives it. */
+    public @Nullable Segment unloadedAt(long index) {
+        Segment segment = index < tail.start() ? segmentAt(index) : null;
+        return segment == null || index < segment.loadedEnd() ? null : segment;
     }
 
     public int segmentCount() {

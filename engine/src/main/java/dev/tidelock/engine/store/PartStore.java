@@ -2,9 +2,12 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Json;
@@ -27,6 +30,7 @@ public final class PartStore {
     private Effect.Install install;
     private @Nullable Set<String> savingPorts;
     private final List<EndStore> ends = new ArrayList<>();
+    private final List<KeyedStore> keyed = new ArrayList<>(0);
     private final Map<RoundId, Effect.Prepare> prepared = new LinkedHashMap<>();
     private final Map<RoundId, Effect.Commit> commits = new LinkedHashMap<>();
     private final ListMultimap<RoundId, Effect.PrepareCopy> prepareCopies =
@@ -53,14 +57,32 @@ public final class PartStore {
     PartStore(Effect.Install install) {
         define(install);
         Map<String, Items> buffers = new HashMap<>();
+        Map<String, Buffer> keyedBuffers =
+                Maps.uniqueIndex(Iterables.filter(part().buffers(), buffer -> buffer.keyed() != null), Buffer::name);
         for (Fragment fragment : part().fragments()) {
             for (End end : fragment.ends()) {
                 boolean buffer = end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP;
                 Sharing sharing = sharing(end.kind());
-                Items items =
-                        buffer ? buffers.computeIfAbsent(end.name(), name -> new Items(sharing)) : new Items(sharing);
+                Items items = buffer && !keyedBuffers.containsKey(end.name())
+                        ? buffers.computeIfAbsent(end.name(), name -> new Items(sharing))
+                        : new Items(sharing);
                 ends.add(new EndStore(ends.size(), end, items, sharing));
             }
+        }
+        if (!keyedBuffers.isEmpty()) {
+            addKeyed(keyedBuffers.values());
+        }
+    }
+
+    private void addKeyed(Collection<Buffer> buffers) {
+        Map<List<Object>, EndStore> named = Maps.uniqueIndex(
+                ends, stored -> List.of(stored.end().kind(), stored.end().name()));
+        for (Buffer buffer : buffers) {
+            keyed.add(new KeyedStore(
+                    buffer,
+                    (kind, name) -> requireNonNull(named.get(List.of(kind, name))),
+                    ends,
+                    () -> new Items(ofItems)));
         }
     }
 
@@ -144,6 +166,16 @@ public final class PartStore {
         ofCells.interrupt();
     }
 
+    public List<KeyedStore> keyed() {
+        return keyed;
+    }
+
+    /** The number here of an end that another deployment has described. See {@link KeyedStore#describeFor}. */
+    public int resolve(int written) {
+        return written < 0 ? KeyedStore.resolve(written, ends) : written;
+    }
+
+    /** Those of its fragments in order, and then the hidden ones of its keyed buffers. */
     public List<EndStore> ends() {
         return ends;
     }
@@ -209,6 +241,8 @@ public final class PartStore {
             case Effect.Withdraw withdraw ->
                 ends.get(withdraw.end()).ledger(withdraw.lane()).withdraw(withdraw);
             case Effect.Append append -> ends.get(append.end()).items().add(append.value());
+            case Effect.OnTable change ->
+                requireNonNull(ends.get(change.end()).keyed).apply(change);
             case Effect.Delivered delivered -> ends.get(delivered.end()).items().dropBefore(delivered.index());
             case Effect.Credit credit -> ends.get(credit.end()).setCredit(credit);
             case Effect.Revision revision -> revisions.put(revision.neighbour(), revision);
@@ -272,6 +306,7 @@ public final class PartStore {
                 end.describe(end.items().start(), runs.get());
             }
         }
+        keyed.forEach(buffer -> buffer.describeTable(buffer.face().index(), runs.get()));
         Consumer<Effect> out = runs.get();
         if (steps > 0) {
             out.accept(new Effect.Steps(steps));

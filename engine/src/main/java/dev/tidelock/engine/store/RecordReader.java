@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.tidelock.engine.Chunk;
@@ -15,23 +16,24 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link RecordWriter} wrote. */
 public final class RecordReader {
-    private static final int AS_WRITTEN = -1;
+    private static final IntUnaryOperator AS_WRITTEN = IntUnaryOperator.identity();
 
     private final CodedInputStream in;
-    private final int end;
+    private final IntUnaryOperator ends;
     private final List<Value> values;
     private final UnaryOperator<Value> replace;
     private long lastStep;
     private @Nullable Chunk lastChunk;
 
-    private RecordReader(ByteString record, int end, List<Value> values, UnaryOperator<Value> replace) {
+    private RecordReader(ByteString record, IntUnaryOperator ends, List<Value> values, UnaryOperator<Value> replace) {
         this.in = record.newCodedInput();
-        this.end = end;
+        this.ends = ends;
         this.values = values;
         this.replace = replace;
     }
@@ -42,7 +44,12 @@ public final class RecordReader {
 
     /** Reads the description of one end as if it had been written for {@code end}. */
     public static void readInto(int end, ByteString record, Consumer<Effect> out) {
-        new RecordReader(record, end, new ArrayList<>(), UnaryOperator.identity()).read(out);
+        readInto(_ -> end, record, out);
+    }
+
+    /** Reads each end's number as the one that {@code ends} gives for it. */
+    public static void readInto(IntUnaryOperator ends, ByteString record, Consumer<Effect> out) {
+        new RecordReader(record, ends, new ArrayList<>(), UnaryOperator.identity()).read(out);
     }
 
     /** Reads a record of {@linkplain RecordWriter#forSeries a series}, and adds to the values of those before it. */
@@ -102,6 +109,18 @@ public final class RecordReader {
             case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
             case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
+            case Format.ROW ->
+                new Effect.Row(
+                        end(),
+                        number(),
+                        in.readString(),
+                        number(),
+                        ImmutableLongArray.copyOf(list(this::number)),
+                        small(),
+                        List.copyOf(list(() -> requireNonNull(value()))));
+            case Format.DROP_ROW -> new Effect.DropRow(end(), number());
+            case Format.DROP_ROWS -> new Effect.DropRows(end());
+            case Format.TALLY -> new Effect.Tally(end(), number(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
             case Format.REVISION -> new Effect.Revision(small(), number(), number(), number());
@@ -207,8 +226,7 @@ public final class RecordReader {
     }
 
     private int end() throws IOException {
-        int written = small();
-        return end == AS_WRITTEN ? written : end;
+        return ends.applyAsInt(small());
     }
 
     private int small() throws IOException {

@@ -136,6 +136,11 @@ public final class RecordWriter {
                 numbers(append.skip(), append.count());
             }
             case Effect.Stamp stamp -> numbers(Format.STAMP, stamp.end(), stamp.newer(), stamp.epochMillis());
+            case Effect.Row row -> row(row);
+            case Effect.DropRow drop -> numbers(Format.DROP_ROW, drop.end(), drop.id());
+            case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
+            case Effect.Tally tally ->
+                numbers(Format.TALLY, tally.end(), tally.timeNanos(), tally.surplus(), tally.cursor());
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
             case Effect.Credit credit ->
                 numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
@@ -248,6 +253,17 @@ public final class RecordWriter {
     private void chunk(Chunk chunk) throws IOException {
         out.writeRawBytes(chunk.hash().asBytes());
         numbers(chunk.count(), chunk.itemBytes());
+    }
+
+    private void row(Effect.Row row) throws IOException {
+        numbers(Format.ROW, row.end(), row.id());
+        out.writeStringNoTag(row.key());
+        numbers(row.timeNanos(), row.marks().length());
+        numbers(row.marks().toArray());
+        numbers(row.keptItems(), row.items().size());
+        for (Value item : row.items()) {
+            value(item);
+        }
     }
 
     private void prepare(Effect.Prepare prepare) throws IOException {

@@ -44,6 +44,10 @@ public final class Segment {
         return values.end() == end;
     }
 
+    public long origin() {
+        return origin;
+    }
+
     public long loadedEnd() {
         return values.end();
     }

@@ -38,6 +38,8 @@ public final class Weight {
                 ledger.forEachSavedPut(value -> bytes[0] += value.heapBytes());
             }
         }
-        return bytes[0] - part.sharedBytes();
+        return bytes[0]
+                + part.keyed().stream().mapToLong(KeyedStore::rowHeapBytes).sum()
+                - part.sharedBytes();
     }
 }

@@ -25,6 +25,12 @@ public final class Firing {
             }
             regions.add(region);
         }
+
+        /** For work that belongs to the steps just made. */
+        public void acceptFirst(Runnable work) {
+            accept(work);
+            regions.addFirst(regions.removeLast());
+        }
     }
 
     private final Supplier<Host> host;

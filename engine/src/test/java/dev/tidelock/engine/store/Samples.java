@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Buffer;
@@ -88,6 +89,14 @@ final class Samples {
                 new Effect.SaveAt(List.of("in", "out")),
                 new Effect.Enter(Stage.STOCKED),
                 new Effect.Enter(Stage.PAUSED),
+                installKeyed(3),
+                new Effect.Row(1, 4, "\"é\"", 5_000_000_000L, ImmutableLongArray.of(0), 0, List.of(ORDER)),
+                new Effect.DropRows(1),
+                new Effect.Row(1, 5, "", 0, ImmutableLongArray.of(), 0, List.of()),
+                new Effect.DropRow(1, 5),
+                new Effect.Row(1, 6, "7", 6, ImmutableLongArray.of(0), 0, List.of(ORDER)),
+                new Effect.Row(1, 6, "7", 6, ImmutableLongArray.of(0, 2), 1, List.of(Value.NULL)),
+                new Effect.Tally(1, 6_000_000_000L, -1, 7),
                 new Effect.SkipTerms(32_000_000));
     }
 
@@ -171,6 +180,24 @@ final class Samples {
                 new Effect.Commit(settled.sibling(2), 12, List.of(List.of(SHARD, 4), List.of(SHARD, 4, 6))),
                 new Effect.Orphan(End.Kind.TAKE, "retired", 0, ByteString.EMPTY, List.of()),
                 new Effect.Enter(Stage.FROZEN));
+    }
+
+    /** A part with every kind of keyed buffer, one of which has ends. */
+    private static Effect.Install installKeyed(long deployment) {
+        List<Fragment.Atom> atoms = Stream.of(new Primitive.Join("value", 5, 8, 3), new Primitive.Jobs("", 5, 2, 8))
+                .map(buffer ->
+                        new Fragment.Atom(new Primitive.InletCheck(buffer, 1), List.of(0), List.of(1), List.of()))
+                .toList();
+        List<End> ends =
+                List.of(new End(End.Kind.PUSH, "a->b", 0, false, null), new End(End.Kind.POP, "a->b", 1, false, null));
+        Part part = new Part(
+                "keyed",
+                deployment,
+                SHARD,
+                List.of(new Fragment(0, SHARD, 0, List.of("a", "b"), atoms, ends, List.of())),
+                List.of(new Buffer("a->b", 8, List.of(), SHARD, SHARD, new Primitive.Delay(5, 8))),
+                List.of());
+        return new Effect.Install(part, Json.write(part));
     }
 
     /** A part with every kind of end, channel, term and guard. It is stored, but never run. */

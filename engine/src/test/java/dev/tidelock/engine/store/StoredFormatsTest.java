@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -81,7 +82,10 @@ class StoredFormatsTest {
     @Test
     void theSampleHasEveryEffect() {
         assertThat(Samples.effects(Format.VERSION).stream().<Class<?>>map(Effect::getClass))
-                .contains(Effect.class.getPermittedSubclasses());
+                .containsAll(Stream.of(Effect.class, Effect.OnTable.class)
+                        .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
+                        .filter(Class::isRecord)
+                        .toList());
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Effect;
@@ -15,12 +16,16 @@ import dev.tidelock.engine.store.Store;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.Call;
+import dev.tidelock.verify.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -109,6 +114,33 @@ final class Auditor {
     @Nullable
     Settlement settlement(String client, long seq) {
         return settlements.get(new Seq(client, seq));
+    }
+
+    /** Completes or removes the operations whose clients never heard an outcome, as the logs say, unless they were sent with several values. */
+    void settleUnknown(List<Call> history, long nowNanos) {
+        Multimaps.index(history, call -> new Seq(call.client(), call.seq()))
+                .asMap()
+                .forEach((seq, calls) -> {
+                    if (calls.stream().anyMatch(call -> call.outcome() != Outcome.UNKNOWN)) {
+                        return;
+                    }
+                    Settlement settled = settlements.get(seq);
+                    Call last = Collections.max(calls, Comparator.comparingLong(Call::sentNs));
+                    if (settled == null || settled.refusal() != null) {
+                        history.removeAll(calls);
+                    } else if (calls.stream().allMatch(call -> Objects.equals(call.value(), last.value()))) {
+                        history.add(new Call(
+                                last.op(),
+                                last.port(),
+                                last.client(),
+                                last.seq(),
+                                last.value() == null ? settled.value() : last.value(),
+                                last.sentNs(),
+                                nowNanos,
+                                Outcome.COMPLETED,
+                                Long.toHexString(settled.step())));
+                    }
+                });
     }
 
     /** An answer is leaving a shard. It must be what the logs have settled. */

@@ -13,6 +13,7 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,9 @@ final class Comparison {
         List<Shipment> shipments = new ArrayList<>();
         for (int index = 0; index < part.ends().size(); index++) {
             PartReport.EndReport end = part.ends().get(index);
-            if (end.kind() != End.Kind.PUSH) {
+            if (end.kind() == End.Kind.POP
+                    ? Buffer.nameAt(end.name()).equals(end.name())
+                    : end.kind() != End.Kind.PUSH) {
                 Move move = Move.whole(new Stock(end.kind(), end.name(), end.waiting(), 0, 0), index);
                 checkState(
                         leader.export(deployment, List.of(move), Portion.ALL, shipments::add),
@@ -49,7 +52,12 @@ final class Comparison {
         PartStore part = store.part(deployment);
         checkState(part.prepared().size() == inDoubt, "a follower has other rounds in doubt than its leader");
         for (EndStore end : part.ends()) {
-            if (end.end().kind() != End.Kind.PUSH) {
+            if (end.isBehindFace()) {
+                continue;
+            }
+            if (end.keyed() != null) {
+                end.keyed().describeFor(end.index()).forEach(follower::add);
+            } else if (end.end().kind() != End.Kind.PUSH) {
                 end.describe(-end.items().size(), follower::add);
             }
         }

@@ -8,6 +8,7 @@ import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.model.Buffer;
@@ -75,6 +76,9 @@ final class ProgressOracle {
                                 stored.ledger(held.use().lane()).client());
                     } else {
                         inDoubt.add(stored.end().name());
+                        if (stored.keyed() != null) {
+                            inDoubt.addAll(stored.keyed().buffer.endNames());
+                        }
                     }
                 }
             }
@@ -144,7 +148,12 @@ final class ProgressOracle {
                 .orElseThrow();
     }
 
+    /** A full join or jobs may have room for some items. It counts as uncertain. */
     private boolean hasRoom(EndStore push) {
+        KeyedStore keyed = push.keyed();
+        if (keyed != null) {
+            return keyed.held() < keyed.buffer.capacity();
+        }
         Buffer buffer = buffer(push.end());
         return stored(buffer.readerShard(), End.Kind.POP, buffer.name())
                 .filter(pop -> push.items().end() - pop.items().start() < buffer.capacity())
@@ -153,6 +162,9 @@ final class ProgressOracle {
 
     /** Items that a reachable writing half has saved are as good as here. */
     private @Nullable Value head(EndStore pop) {
+        if (pop.keyed() != null && pop.items().size() == 0) {
+            return null;
+        }
         long index = pop.items().start();
         return pop.items().size() > 0
                 ? world.chunks.item(pop.items(), index)
@@ -201,7 +213,10 @@ final class ProgressOracle {
         @Override
         public boolean certain(int index) {
             String name = ends.get(index).end().name();
-            return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name);
+            EndStore stored = ends.get(index);
+            return !inDoubt.contains(name)
+                    && !clientsInDoubt.containsKey(name)
+                    && (stored.keyed() == null || stored.end().kind() == End.Kind.POP || hasRoom(stored));
         }
 
         @Override

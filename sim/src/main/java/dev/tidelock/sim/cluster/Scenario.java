@@ -117,6 +117,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, placeAtRandom(connector, 1, random));
     }
 
+    static Scenario drawKeyed(SplittableRandom random) {
+        Connector connector = KeyedScenarios.draw(random);
+        return new Scenario(connector, placeAtRandom(connector, 1, random));
+    }
+
     static Scenario draw(SplittableRandom random) {
         if (random.nextInt(25) == 0) {
             return BROADCAST;

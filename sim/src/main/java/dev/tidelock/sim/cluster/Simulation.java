@@ -2,11 +2,15 @@ package dev.tidelock.sim.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.HistoryChecker;
+import dev.tidelock.verify.meaning.Values;
+import dev.tidelock.verify.meaning.Wiring;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +78,18 @@ public final class Simulation {
                 new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true),
                 random -> Scenario.drawContested(random).withPatience(0),
                 Simulation::runWithinBound);
+    }
+
+    /** As {@link #run}, on a connector with a delay, a join or jobs. In the end, readers that wait must get all that those hold. */
+    public static Summary runKeyed(long seed) {
+        return run(
+                seed,
+                Pace.ERRATIC,
+                Scenario::drawKeyed,
+                simulation -> simulation.runWithFaults(
+                        seed % 4 == 0
+                                ? new Restorer(simulation.world, simulation.random.split(), true)::stop
+                                : () -> {}));
     }
 
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
@@ -188,7 +204,12 @@ public final class Simulation {
     private Summary finish(long settleNanos) {
         issueOperations(4);
         checkProgress(List.of(world.shards.keySet()), settleNanos);
+        drainKeyedBuffers();
         world.clients.forEach(Client::finish);
+        if (new Wiring(scenario.connector()).has(Values::regroups)) {
+            // Lost outcomes and timeouts together leave the search too many ways.
+            world.auditor.settleUnknown(world.history, world.clock.nanos());
+        }
         boolean decided =
                 check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND).clean();
         if (scenario.ports().stream().anyMatch(port -> world.savesRequestsAt(port.name()))) {
@@ -197,6 +218,32 @@ public final class Simulation {
         }
         return new Summary(
                 31 * world.network.digest() + world.history.toString().hashCode(), decided, world.counters());
+    }
+
+    private void drainKeyedBuffers() {
+        for (long settled = -1; heldInKeyedBuffers() > 0; ) {
+            checkState(world.settled != settled, "a keyed buffer keeps items from readers that wait");
+            settled = world.settled;
+            world.clients.stream()
+                    .filter(client -> client.port.operation() == Operation.TAKE && client.isAway())
+                    .map(client -> client.port)
+                    .distinct()
+                    .toList()
+                    .forEach(port -> world.clients.add(new Client(world, port, random.split())));
+            world.clients.stream()
+                    .filter(client -> client.port.operation() == Operation.TAKE)
+                    .forEach(client -> client.issue(40));
+            world.clock.runFor(SETTLE_NANOS);
+        }
+    }
+
+    private long heldInKeyedBuffers() {
+        return world.shards.keySet().stream()
+                .flatMap(shard -> world.auditor.saved(shard, world.operator.deployment()).stream())
+                .filter(world.auditor::isOwner)
+                .flatMap(part -> part.keyed().stream())
+                .mapToLong(KeyedStore::held)
+                .sum();
     }
 
     private Findings check(List<Call> history, Duration arrivalBound) {

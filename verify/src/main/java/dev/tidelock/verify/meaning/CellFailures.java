@@ -140,7 +140,8 @@ public final class CellFailures {
                     values.add(Failures.canFail(wiring.primitive(channel)) ? unknownResult(made.from()) : made);
                     continue;
                 }
-                if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())) {
+                if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())
+                        || Failures.mayRefuse(wiring, input, made.value())) {
                     blame(made.from(), made.hasItem());
                 }
                 try {

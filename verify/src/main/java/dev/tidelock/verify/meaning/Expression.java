@@ -125,6 +125,18 @@ public final class Expression {
         throw new ExpressionFailure("the result is not true or false");
     }
 
+    /** An item's key, in one form for all that are equal. */
+    Value key(Value item) throws ExpressionFailure {
+        return switch (run(List.of(item))) {
+            case String text -> new Value(Json.write(text), false);
+            case Double real
+            when real % 1 == 0 && Math.abs(real) < Math.pow(2, 64) ->
+                Value.json(new BigDecimal(real).toBigInteger().toString());
+            case Number number when Double.isFinite(number.doubleValue()) -> Value.json(number.toString());
+            default -> throw new ExpressionFailure("the key is no string or number");
+        };
+    }
+
     public Value apply(List<Value> arguments) throws ExpressionFailure {
         Value result;
         try {

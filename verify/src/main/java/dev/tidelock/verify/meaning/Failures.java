@@ -25,7 +25,7 @@ public final class Failures {
     /** Whether a channel evaluates an expression. */
     public static boolean canFail(Primitive primitive) {
         return switch (primitive) {
-            case Primitive.Filter _, Primitive.Transformer _ -> true;
+            case Primitive.Filter _, Primitive.Transformer _, Primitive.Join _, Primitive.Jobs _ -> true;
             case Primitive.Rules automaton ->
                 automaton.rules().stream().flatMap(Failures::terms).anyMatch(term -> term instanceof Term.Cel);
             default -> false;
@@ -77,6 +77,9 @@ public final class Failures {
             path.set(visit.node());
             for (int reader : wiring.readers(visit.node())) {
                 int channel = wiring.wire(reader).channel();
+                if (mayRefuse(wiring, reader, visit.item())) {
+                    return true;
+                }
                 if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
                     continue;
                 }
@@ -108,6 +111,21 @@ public final class Failures {
             }
         }
         return false;
+    }
+
+    /** Whether the wire is an input of a keyed buffer that may fail on the item. */
+    static boolean mayRefuse(Wiring wiring, int wire, Value item) {
+        int channel = wiring.wire(wire).channel();
+        if (channel == Wiring.NONE || !(wiring.primitive(channel) instanceof Primitive.Keyed buffer)) {
+            return false;
+        }
+        try {
+            KeyedModel.of(buffer, KeyedModel.Tickets.MADE_UP)
+                    .check(wiring.wire(wire).index(), item);
+            return !buffer.key().isEmpty() && Expression.overItem(buffer.key()).mayCostTooMuch(List.of(item));
+        } catch (ExpressionFailure _) {
+            return true;
+        }
     }
 
     /** Whether the channel is a filter or a transformer that a server may find too costly for the item. */

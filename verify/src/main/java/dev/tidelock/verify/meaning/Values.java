@@ -2,6 +2,7 @@ package dev.tidelock.verify.meaning;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.hash.Hashing;
@@ -25,11 +26,29 @@ public final class Values {
         return value.opaque() ? MissingNode.getInstance() : Json.read(value.bytes(), JsonNode.class);
     }
 
+    /** As {@link #tree}, with every digit of its numbers. */
+    public static JsonNode exactTree(Value value) {
+        try {
+            return Json.MAPPER
+                    .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .readTree(value.toString());
+        } catch (IOException | NumberFormatException _) {
+            // An exponent may be beyond what a BigDecimal takes.
+            return tree(value);
+        }
+    }
+
+    /** Whether it is a join or jobs, which gives its items inside others, and in another order. */
+    public static boolean regroups(Primitive primitive) {
+        return primitive instanceof Primitive.Join || primitive instanceof Primitive.Jobs;
+    }
+
     /** Whether a channel can give a value that it did not get or start with. */
     public static boolean makes(Primitive primitive) {
         return primitive instanceof Primitive.Transformer
                 || primitive instanceof Primitive.Rules
-                || primitive instanceof Primitive.SyncSpout;
+                || primitive instanceof Primitive.SyncSpout
+                || regroups(primitive);
     }
 
     /** Whether both are empty, or a guard finds them equal. To a guard, a number that is no 64-bit integer is a double. */

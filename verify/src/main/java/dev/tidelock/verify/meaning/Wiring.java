@@ -140,12 +140,17 @@ public final class Wiring {
     }
 
     public boolean isBuffer(int channel) {
-        return channel != NONE && primitives[channel] instanceof Primitive.Fifo;
+        return channel != NONE
+                && (primitives[channel] instanceof Primitive.Fifo || primitives[channel] instanceof Primitive.Keyed);
     }
 
     /** How many items a channel holds: 0 unless it is a buffer. */
     public int capacity(int channel) {
-        return primitives[channel] instanceof Primitive.Fifo fifo ? fifo.capacity() : 0;
+        return switch (primitives[channel]) {
+            case Primitive.Fifo fifo -> fifo.capacity();
+            case Primitive.Keyed keyed -> keyed.capacity();
+            default -> 0;
+        };
     }
 
     /** The wires from which a channel reads. */

@@ -7,11 +7,13 @@ import dev.tidelock.model.Rule;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Expression;
 import dev.tidelock.verify.meaning.ExpressionFailure;
+import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.meaning.RuleScope;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.reference.Table.Row;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,6 +62,9 @@ final class DataFlow {
                     return Optional.empty();
                 }
             }
+            if (!concludeKeyed(flow)) {
+                return Optional.empty();
+            }
         } catch (ExpressionFailure _) {
             failed = true;
             return Optional.empty();
@@ -103,7 +108,10 @@ final class DataFlow {
         Value input = input(table);
         return switch (table.role()) {
             case PORT -> requests.get(row.choice()).value();
-            case POP -> before.buffer(table.channel()).getFirst();
+            case POP ->
+                isKeyed(table)
+                        ? offer(wiring.wire(table.wires().getFirst())).value()
+                        : before.buffer(table.channel()).getFirst();
             case NODE, PUSH -> input;
             case CHANNEL, AUTOMATON ->
                 switch (wiring.primitive(table.channel())) {
@@ -143,7 +151,7 @@ final class DataFlow {
 
     /** Applies a row's effect, and says whether its conditions hold. */
     private boolean conclude(Table table, Row row) throws ExpressionFailure {
-        if (row.colours().indexOf(Table.FLOW) < 0) {
+        if (row.colours().indexOf(Table.FLOW) < 0 || isKeyed(table)) {
             return true;
         }
         switch (table.role()) {
@@ -162,6 +170,47 @@ final class DataFlow {
             }
         }
         return true;
+    }
+
+    private boolean isKeyed(Table table) {
+        return isKeyed(table.channel());
+    }
+
+    private boolean isKeyed(int channel) {
+        return channel != Wiring.NONE && wiring.primitive(channel) instanceof Primitive.Keyed;
+    }
+
+    private KeyedModel model(Wiring.Wire end) {
+        return KeyedModel.of((Primitive.Keyed) wiring.primitive(end.channel()), KeyedModel.Tickets.MADE_UP);
+    }
+
+    private KeyedModel.Offer offer(Wiring.Wire output) {
+        return model(output)
+                .offer(before.entries(output.channel()), output.index())
+                .orElseThrow();
+    }
+
+    /** Items leave keyed buffers first, and then enter in the order of the inputs. Says whether there was room before the step. */
+    private boolean concludeKeyed(BitSet flow) throws ExpressionFailure {
+        List<Integer> wires = flow.stream()
+                .filter(wire -> isKeyed(wiring.wire(wire).channel()))
+                .boxed()
+                .sorted(Comparator.comparing(wire -> !wiring.wire(wire).writes()))
+                .toList();
+        boolean room = true;
+        for (int wire : wires) {
+            Wiring.Wire end = wiring.wire(wire);
+            int channel = end.channel();
+            Value item = requireNonNull(values.get(wire));
+            if (end.writes()) {
+                next = next.changed(channel, model(end).pop(next.entries(channel), end.index(), offer(end), 0));
+            } else {
+                model(end).check(end.index(), item);
+                room &= model(end).hasRoom(before.entries(channel), end.index(), item);
+                next = next.changed(channel, List.of(model(end).push(next.entries(channel), end.index(), item, 0)));
+            }
+        }
+        return room;
     }
 
     private boolean fire(Table table, Rule rule) throws ExpressionFailure {

@@ -6,6 +6,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,6 +45,17 @@ public final class Reference {
     /** The steps that may fire, in all regions. If there are any, one must. */
     public List<Step> steps(State state, Collection<Request> pending) {
         return inEveryRegion(state, pending, true);
+    }
+
+    /** The states to which time alone may lead: an item is due, a group is late, or a lease or a postponement is over. */
+    public List<State> timeouts(State state) {
+        List<State> later = new ArrayList<>();
+        state.keyed()
+                .forEach((channel, entries) -> KeyedModel.of(
+                                (Primitive.Keyed) wiring.primitive(channel), KeyedModel.Tickets.MADE_UP)
+                        .timeouts(entries, Long.MAX_VALUE)
+                        .forEach(change -> later.add(state.changed(channel, List.of(change)))));
+        return later;
     }
 
     /** The steps before lossy channels and priorities rule any out. */

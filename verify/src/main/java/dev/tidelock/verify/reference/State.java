@@ -3,11 +3,13 @@ package dev.tidelock.verify.reference;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.KeyedModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +18,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param buffers each fifo's items, oldest first
  * @param cells those that are not empty
+ * @param keyed the entries of each delay, join and jobs that has any
  */
-public record State(Map<Integer, List<Value>> buffers, Map<Cell, Value> cells) {
+public record State(
+        Map<Integer, List<Value>> buffers,
+        Map<Cell, Value> cells,
+        Map<Integer, SortedMap<Long, KeyedModel.Entry>> keyed) {
     /** The cell numbered {@code index} of a rule-based automaton. */
     public record Cell(int channel, int index) {}
+
+    public State(Map<Integer, List<Value>> buffers, Map<Cell, Value> cells) {
+        this(buffers, cells, Map.of());
+    }
 
     /** The state of a connector that has just been deployed. */
     public static State initial(Connector connector) {
@@ -63,12 +73,24 @@ public record State(Map<Integer, List<Value>> buffers, Map<Cell, Value> cells) {
     private State withBuffer(int channel, List<Value> items) {
         Map<Integer, List<Value>> changed = new TreeMap<>(buffers);
         changed.put(channel, List.copyOf(items));
-        return new State(Collections.unmodifiableMap(changed), cells);
+        return new State(Collections.unmodifiableMap(changed), cells, keyed);
     }
 
     public State withCell(int channel, int index, @Nullable Value content) {
         Map<Cell, Value> changed = new HashMap<>(cells);
         changed.compute(new Cell(channel, index), (_, _) -> content);
-        return new State(buffers, Collections.unmodifiableMap(changed));
+        return new State(buffers, Collections.unmodifiableMap(changed), keyed);
+    }
+
+    public SortedMap<Long, KeyedModel.Entry> entries(int channel) {
+        return keyed.getOrDefault(channel, Collections.emptySortedMap());
+    }
+
+    State changed(int channel, List<KeyedModel.Change> changes) {
+        SortedMap<Long, KeyedModel.Entry> entries = new TreeMap<>(entries(channel));
+        changes.forEach(change -> change.applyTo(entries));
+        Map<Integer, SortedMap<Long, KeyedModel.Entry>> changed = new TreeMap<>(keyed);
+        changed.compute(channel, (_, _) -> entries.isEmpty() ? null : Collections.unmodifiableSortedMap(entries));
+        return new State(buffers, cells, Collections.unmodifiableMap(changed));
     }
 }

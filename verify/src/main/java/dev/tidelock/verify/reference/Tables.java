@@ -7,7 +7,9 @@ import static dev.tidelock.verify.reference.Table.REQUIRES;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
+import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.ExpressionFailure;
+import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.meaning.RuleScope;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.reference.Table.Role;
@@ -92,6 +94,14 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
         boolean pops = wiring.wire(wire).writes();
         int fill = state.buffer(channel).size();
         boolean pending = pops ? fill > 0 : fill < wiring.capacity(channel);
+        if (wiring.primitive(channel) instanceof Primitive.Keyed keyed) {
+            KeyedModel model = KeyedModel.of(keyed, KeyedModel.Tickets.MADE_UP);
+            int end = wiring.wire(wire).index();
+            // Whether a join has room depends on the item, which is not known yet.
+            pending = pops
+                    ? model.offer(state.entries(channel), end).isPresent()
+                    : (keyed instanceof Primitive.Join || model.hasRoom(state.entries(channel), end, Value.NULL));
+        }
         List<Row> rows = pending ? rows("F", "r") : rows("g");
         return new Table(pops ? Role.POP : Role.PUSH, channel, List.of(wire), pops ? 0 : 1, rows);
     }
@@ -115,7 +125,8 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
                                         row(ends, REQUIRES, end -> end > 0, -1)))
                         .toList();
             case Primitive.Rules automaton -> automaton(channel, automaton, ends);
-            case Primitive.Fifo _ -> throw new IllegalStateException("a buffer has two tables");
+            case Primitive.Fifo _, Primitive.Keyed _, Primitive.InletCheck _ ->
+                throw new IllegalStateException("a buffer has a table for each end");
         };
         Role role = wiring.primitive(channel) instanceof Primitive.Rules ? Role.AUTOMATON : Role.CHANNEL;
         return new Table(role, channel, wires, wiring.inputs(channel).length, rows);

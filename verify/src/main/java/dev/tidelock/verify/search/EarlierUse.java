@@ -58,7 +58,9 @@ final class EarlierUse {
                 store.apply(move);
                 boolean fresh =
                         earlier.outstanding <= ITEMS_AT_ONCE && seen.size() < STATES_LIMIT && seen.add(store.hash());
-                if (fresh && ((earlier.outstanding == 0 && explains.getAsBoolean()) || any(explains))) {
+                if (fresh
+                        && ((earlier.outstanding == 0 && store.keyed.isEmpty() && explains.getAsBoolean())
+                                || any(explains))) {
                     return true;
                 }
                 store.undo(move);

@@ -127,7 +127,7 @@ final class Enumerator {
                         .map(reader -> wiring.wire(reader).channel())
                         .allMatch(channel -> channel != Wiring.NONE
                                 && switch (wiring.primitive(channel)) {
-                                    case Primitive.Fifo _ -> store.hasRoom(channel);
+                                    case Primitive.Fifo _, Primitive.Delay _ -> store.hasRoom(channel);
                                     case Primitive.Lossy _ -> true;
                                     case Primitive.Sync _ ->
                                         alwaysAccepts(wiring.node(wiring.outputs(channel)[0]), depth + 1);
@@ -214,7 +214,9 @@ final class Enumerator {
             }
             return switch (wiring.primitive(channel)) {
                 case Primitive.Sync _, Primitive.PriorityMerger _ -> flow.write(wiring.outputs(channel)[0], item);
-                case Primitive.Fifo _ -> query.purpose() == Purpose.FORESEE || store.hasRoom(channel);
+                case Primitive.Join _, Primitive.Jobs _ -> store.keyed.accepts(channel, index, item);
+                case Primitive.Fifo _, Primitive.Delay _ ->
+                    query.purpose() == Purpose.FORESEE || store.hasRoom(channel);
                 case Primitive.AsyncDrain _ -> !flow.flows(wiring.inputs(channel)[1 - index]);
                 case Primitive.Filter _ ->
                     switch (item.verdict(filters, channel)) {
@@ -391,9 +393,12 @@ final class Enumerator {
                     branch(null, () -> flow.write(origin, nothing) && flow.write(wiring.outputs(channel)[1], nothing));
                 }
                 default -> {
-                    Item head = store.head(channel);
-                    if (head != null) {
-                        branch(null, () -> flow.write(origin, head));
+                    Move.Stored head = store.head(wiring.wire(origin));
+                    // Nothing shows that a delay's item was due.
+                    boolean unsure =
+                            query.purpose() == Purpose.WITNESS && wiring.primitive(channel) instanceof Primitive.Delay;
+                    if (head != null && !unsure) {
+                        branch(null, () -> flow.write(origin, head.item()));
                     }
                 }
             }

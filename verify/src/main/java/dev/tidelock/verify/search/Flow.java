@@ -11,6 +11,7 @@ import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -127,13 +128,17 @@ final class Flow {
                 continue;
             }
             switch (wiring.primitive(channel)) {
-                case Primitive.Fifo _ -> (wire.writes() ? pops : pushes).add(new Move.Stored(channel, item));
+                case Primitive.Fifo _, Primitive.Keyed _
+                when wire.writes() -> pops.add(requireNonNull(store.head(wire)));
+                case Primitive.Fifo _, Primitive.Keyed _ ->
+                    pushes.add(new Move.Stored(channel, wire.index(), item, Long.MIN_VALUE));
                 case Primitive.Lossy _ when !flows(wiring.outputs(channel)[0]) -> losses.add(channel);
                 case Primitive.PriorityMerger _ when !wire.writes() && wire.index() == 1 -> lows.add(channel);
                 case Primitive.Rules _ -> automata.set(channel);
                 default -> {}
             }
         }
+        pushes.sort(Comparator.comparingInt(Move.Stored::end));
         List<Move.Update> updates = new ArrayList<>();
         for (int channel = automata.nextSetBit(0); channel >= 0; channel = automata.nextSetBit(channel + 1)) {
             Rule rule = requireNonNull(rules[channel]);
@@ -156,6 +161,7 @@ final class Flow {
                 List.copyOf(pushes),
                 List.copyOf(updates),
                 List.copyOf(losses),
-                List.copyOf(lows));
+                List.copyOf(lows),
+                null);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.verify.search;
 
 import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the search needs to know of a connector's structure. An <em>origin</em> is where a value can start in a step: a
@@ -23,7 +25,7 @@ final class Layout {
         final List<Integer> origins = new ArrayList<>();
         final List<Integer> popped = new ArrayList<>();
         final List<Integer> pushed = new ArrayList<>();
-        /** The buffers among {@link #popped} whose items meet an expression. */
+        /** The wires by which buffers give items that meet an expression. */
         final List<Integer> fallible = new ArrayList<>();
 
         /** The automata whose cells' contents meet an expression. */
@@ -73,14 +75,14 @@ final class Layout {
             return;
         }
         switch (wiring.primitive(channel)) {
-            case Primitive.Fifo _
+            case Primitive.Fifo _, Primitive.Keyed _
             when wiring.wire(wire).writes() -> {
                 region.popped.add(channel);
                 if (Failures.canFailFrom(wiring, wiring.node(wire))) {
-                    region.fallible.add(channel);
+                    region.fallible.add(wire);
                 }
             }
-            case Primitive.Fifo _ -> region.pushed.add(channel);
+            case Primitive.Fifo _, Primitive.Keyed _ -> region.pushed.add(channel);
             case Primitive.Lossy _ -> region.lossy = true;
             case Primitive.PriorityMerger _ ->
                 region.mergers += wiring.wire(wire).writes() ? 1 : 0;
@@ -109,7 +111,10 @@ final class Layout {
                         .anyMatch(buffer -> regions.get(writerOf(buffer)).contextual())
                 || region.pushed.stream()
                         .anyMatch(buffer -> regions.get(readerOf(buffer)).contextual());
-        return (onlyPuts || oneBuffer) && !fillMatters;
+        boolean orderMatters = Stream.concat(region.popped.stream(), region.pushed.stream())
+                .map(wiring::primitive)
+                .anyMatch(Values::regroups);
+        return (onlyPuts || oneBuffer) && !fillMatters && !orderMatters;
     }
 
     int regionOf(int wire) {
@@ -137,6 +142,7 @@ final class Layout {
         }
         return switch (wiring.primitive(channel)) {
             case Primitive.Fifo _, Primitive.SyncSpout _, Primitive.Rules _ -> wiring.outputs(channel)[0];
+            case Primitive.Keyed _ -> wire;
             default -> Wiring.NONE;
         };
     }

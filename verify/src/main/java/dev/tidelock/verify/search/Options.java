@@ -70,7 +70,7 @@ final class Options {
     @Nullable
     Move forced(int number) {
         Layout.Region region = layout.regions.get(number);
-        if (!region.foreseeable || (!region.popped.isEmpty() && store.head(region.popped.getFirst()) == null)) {
+        if (!region.foreseeable || (!region.popped.isEmpty() && store.isEmpty(region.popped.getFirst()))) {
             return null;
         }
         List<Move> possible = new ArrayList<>(2);
@@ -128,6 +128,10 @@ final class Options {
                 .filter(early.negate())
                 .sorted(Comparator.comparing((Firing firing) -> !firing.inTurn()))
                 .forEach(firing -> stages.add(() -> alone(visible(firing, false))));
+        stages.add(() -> store.keyed
+                .timeouts(schedule.deadlineNs())
+                .map(timeout -> List.of(Move.timeout(layout.readerOf(timeout.buffer()), timeout)))
+                .toList());
         stages.add(() -> regions()
                 .filter(region -> layout.regions.get(region).contextual())
                 .mapToObj(this::together)
@@ -209,13 +213,13 @@ final class Options {
     List<Move> deadLetters(int number) {
         Layout.Region region = layout.regions.get(number);
         List<Move> moves = new ArrayList<>();
-        for (int buffer : region.fallible) {
-            Item head = store.head(buffer);
-            Move aside = head == null ? null : Move.deadLetter(number, new Move.Stored(buffer, head));
+        for (int wire : region.fallible) {
+            Move.Stored head = store.head(wiring.wire(wire));
+            Move aside = head == null ? null : Move.deadLetter(number, head);
             if (head != null
                     && aside != null
                     && foresight.viable(aside)
-                    && Failures.mayFail(wiring, wiring.node(wiring.outputs(buffer)[0]), head.value(), this::content)) {
+                    && Failures.mayFail(wiring, wiring.node(wire), head.item().value(), this::content)) {
                 moves.add(aside);
             }
         }
@@ -229,9 +233,7 @@ final class Options {
         Layout.Region region = layout.regions.get(number);
         moves.addAll(deadLetters(number));
         boolean nothingToMove = region.foreseeable
-                && (region.popped.isEmpty()
-                        ? !unsureRegions.get(number)
-                        : store.head(region.popped.getFirst()) == null);
+                && (region.popped.isEmpty() ? !unsureRegions.get(number) : store.isEmpty(region.popped.getFirst()));
         return nothingToMove || collect(purpose, number, null, true, moves, limit);
     }
 
@@ -242,8 +244,8 @@ final class Options {
 
     private @Nullable List<Value> offers(Wiring.Wire source) {
         if (source.channel() != Wiring.NONE) {
-            Item head = store.head(source.channel());
-            return head == null ? List.of() : List.of(head.value());
+            Move.Stored head = store.head(source);
+            return head == null ? List.of() : List.of(head.item().value());
         }
         List<Value> puts = schedule.clients(source.index()).stream()
                 .flatMap(client -> client.ops().stream())
@@ -287,7 +289,7 @@ final class Options {
                 required,
                 port -> requests.computeIfAbsent(port, _ -> withUncertain ? uncertain(port, deadlineNs) : List.of()));
         enumerator.visit(query, move -> {
-            if (foresight.viable(move)) {
+            if (foresight.viable(move) && move.pops().stream().allMatch(pop -> pop.sinceNs() <= deadlineNs)) {
                 moves.add(move);
             }
             return moves.size() < limit;

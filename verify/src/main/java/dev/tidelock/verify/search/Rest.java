@@ -1,5 +1,6 @@
 package dev.tidelock.verify.search;
 
+import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.meaning.Wiring;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +72,7 @@ final class Rest {
                 unsure = true;
                 return false;
             }
-            if (!moves.stream().allMatch(this::staysQuietAfter)) {
+            if (!moves.stream().filter(this::isSurelyDue).allMatch(this::staysQuietAfter)) {
                 return false;
             }
         }
@@ -98,13 +99,17 @@ final class Rest {
                         null,
                         List.of(wiring.portWire(port)),
                         takes::get),
-                move -> !(usesUp(move) && found.add(move)));
+                move -> !(usesUp(move) && isSurelyDue(move) && found.add(move)));
         unsure |= enumerator.cutShort();
         for (Move move : found) {
             Move.Served served = move.served().getFirst();
             due = served.op().client.place + " never got " + served.item();
         }
         return !found.isEmpty() || enumerator.cutShort();
+    }
+
+    private boolean isSurelyDue(Move move) {
+        return move.pops().stream().noneMatch(pop -> layout.wiring.primitive(pop.buffer()) instanceof Primitive.Delay);
     }
 
     /** What a variable or a spout gives is never all taken. */

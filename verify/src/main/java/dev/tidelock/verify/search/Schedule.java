@@ -113,7 +113,7 @@ final class Schedule {
     }
 
     boolean inTime(Move move) {
-        return move.served().stream().allMatch(served -> served.op().sentNs <= deadlineNs());
+        return move.earliestNs() <= deadlineNs();
     }
 
     void apply(Move move) {

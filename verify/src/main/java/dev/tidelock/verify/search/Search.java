@@ -24,6 +24,9 @@ public final class Search {
     /** Hidden moves alone can go on for ever, so runs of them are bounded, and the bound is raised when it was met. */
     private static final int FIRST_HIDDEN_BOUND = 8;
 
+    /** Many groups or leases may run out together. */
+    private static final int FIRST_BOUND_WITH_TIMEOUTS = 512;
+
     /** Older choices than this forget their list of options, and make it again if the search comes back to them. */
     private static final int OPEN_CHOICES = 1000;
 
@@ -68,6 +71,8 @@ public final class Search {
     private final @Nullable Rest rest;
     private final List<Made> made = new ArrayList<>();
     private final BitSet dirtyRegions = new BitSet();
+    private final boolean fatesAreGuesses;
+    private boolean followsFates;
     private long movesMade;
     private int mostPlaced = -1;
     private String obstacle = "";
@@ -81,12 +86,15 @@ public final class Search {
      */
     public Search(Wiring wiring, Items items, List<Client> clients, long arrivalBoundNs, boolean drained) {
         layout = new Layout(wiring);
-        store = new Store(wiring, items);
+        SeenTickets tickets = new SeenTickets(wiring, clients);
         schedule = new Schedule(wiring, clients, arrivalBoundNs);
+        store = new Store(wiring, items, tickets, clients);
+        fatesAreGuesses = wiring.has(Values::regroups) && !Fates.areCertain(wiring, clients);
         enumerator = new Enumerator(layout, store, items);
         foresight = new Foresight(layout, schedule);
         Context context = new Context(layout, schedule, enumerator, wiring.has(Values::makes));
         options = new Options(layout, store, schedule, enumerator, foresight, context);
+        options.incomplete = !tickets.areAllPlaced();
         rest = drained ? new Rest(layout, store, schedule, enumerator, options) : null;
     }
 
@@ -123,7 +131,16 @@ public final class Search {
     }
 
     private Result runWithin(long workLimit) {
-        for (int bound = FIRST_HIDDEN_BOUND; ; bound *= 4) {
+        followsFates = true;
+        Result result = deepen(workLimit);
+        followsFates = !fatesAreGuesses || result.verdict() == Verdict.EXPLAINED;
+        return followsFates ? result : deepen(workLimit);
+    }
+
+    private Result deepen(long workLimit) {
+        for (int bound = layout.wiring.has(Values::regroups) ? FIRST_BOUND_WITH_TIMEOUTS : FIRST_HIDDEN_BOUND;
+                ;
+                bound *= 4) {
             boundMet = false;
             if (explore(bound, workLimit)) {
                 return new Result(Verdict.EXPLAINED, "");
@@ -145,7 +162,7 @@ public final class Search {
     }
 
     private long work() {
-        return movesMade + enumerator.work();
+        return movesMade + enumerator.work() + store.keyed.work();
     }
 
     /** Returns to the state in which it began if it fails. */
@@ -199,6 +216,10 @@ public final class Search {
                 boolean hidden = option.stream().allMatch(move -> move.firing() == null);
                 if (!hidden || choice.hiddenRun < hiddenBound) {
                     option.forEach(this::make);
+                    if (followsFates && !store.keyed.followsFates()) {
+                        undoTo(choice.movesBefore);
+                        continue;
+                    }
                     return hidden ? choice.hiddenRun + 1 : 0;
                 }
                 boundMet = true;

@@ -1,0 +1,48 @@
+package dev.tidelock.automaton;
+
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the items at an input of a join or jobs, as part of the step that brings them. So the buffer never gets one that it cannot use. */
+final class InletCheck {
+    final @Nullable Keys keys;
+
+    /** Whether the buffer has room for some items and not for others. */
+    final boolean selective;
+
+    private final boolean results;
+    private final int mostBytes;
+    private final String source;
+
+    InletCheck(Primitive.InletCheck check) {
+        Primitive.Keyed buffer = check.buffer();
+        results = buffer instanceof Primitive.Jobs && check.input() == Primitive.Jobs.RESULT;
+        keys = results || buffer.key().isEmpty() ? null : new Keys(buffer.key());
+        selective = buffer instanceof Primitive.Join;
+        mostBytes = ConnectorLimits.COMBINED_BYTES / buffer.inputNames().size();
+        source = buffer.source();
+    }
+
+    void require(Effort effort, Value item) throws ExpressionException {
+        if (item.opaque()) {
+            throw new ExpressionException(source, Items.OPAQUE);
+        }
+        if (item.size() > mostBytes) {
+            throw new ExpressionException(
+                    source, "the item has " + item.size() + " bytes, and the limit is " + mostBytes);
+        }
+        if (keys != null) {
+            var _ = keys.of(effort, item);
+        } else if (results) {
+            effort.read(item.size());
+            try {
+                var _ = JobResult.parse(item);
+            } catch (IOException e) {
+                throw new ExpressionException(source, String.valueOf(e.getMessage()));
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidelock.automaton;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.ByteString;
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.JsonParsers;
+import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker puts at the {@code result} of a {@code jobs}. With neither a value nor an error, it extends the lease.
+ *
+ * @param value as it was sent, and likewise {@code error}
+ */
+public record JobResult(
+        Ticket ticket, @Nullable Value value, @Nullable Value error, long retryMillis) {
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+    private static final List<Set<String>> FORMS = List.of(
+            Set.of("ticket", "value"),
+            Set.of("ticket", "error"),
+            Set.of("ticket", "error", "retryMs"),
+            Set.of("ticket", "extend"));
+    private static final int MOST_FIELDS = 3;
+
+    /** Names one attempt at one job. The serial is unique in the cluster, so no other buffer or later deployment honours it. */
+    public record Ticket(long job, long serial) {
+        private static final Pattern FORM = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})");
+
+        @Override
+        public String toString() {
+            return job + "-" + HexFormat.of().toHexDigits(serial);
+        }
+    }
+
+    /** Of an item that has passed the {@link InletCheck}. */
+    public static JobResult of(Value item) {
+        try {
+            return parse(item);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static JobResult parse(Value item) throws IOException {
+        if (item.decoded() instanceof JobResult known) {
+            return known;
+        }
+        Map<String, Value> fields = fields(item);
+        Value extend = fields.get("extend");
+        if (!FORMS.contains(fields.keySet())
+                || (extend != null && !extend.toString().equals("true"))) {
+            throw new IOException(
+                    "a result must be an object with a \"ticket\", and only one of a \"value\", an \"error\""
+                            + " with an optional \"retryMs\", and \"extend\": true");
+        }
+        JobResult result = new JobResult(
+                ticket(requireNonNull(fields.get("ticket"))),
+                fields.get("value"),
+                fields.get("error"),
+                millis(fields.get("retryMs")));
+        item.keepDecoded(result);
+        return result;
+    }
+
+    /** Of an object, up to one too many. They share the item's bytes. */
+    private static Map<String, Value> fields(Value item) throws IOException {
+        Map<String, Value> fields = new HashMap<>();
+        ByteString bytes = item.bytes();
+        try (JsonParser parser = PARSERS.of(bytes.toByteArray())) {
+            boolean object = parser.nextToken() == JsonToken.START_OBJECT;
+            for (String name; object && fields.size() <= MOST_FIELDS && (name = parser.nextFieldName()) != null; ) {
+                parser.nextToken();
+                int start = (int) parser.currentTokenLocation().getByteOffset();
+                parser.skipChildren().finishToken();
+                fields.put(
+                        name,
+                        new Value(
+                                bytes.substring(
+                                        start, (int) parser.currentLocation().getByteOffset()),
+                                false));
+            }
+        }
+        return fields;
+    }
+
+    private static Ticket ticket(Value field) throws IOException {
+        Matcher parts = Ticket.FORM.matcher(Items.tree(field).root() instanceof String text ? text : "");
+        if (!parts.matches()) {
+            throw new IOException("the result's \"ticket\" is not one that work gives");
+        }
+        return new Ticket(Long.parseLong(parts.group(1)), HexFormat.fromHexDigitsToLong(parts.group(2)));
+    }
+
+    private static long millis(@Nullable Value field) throws IOException {
+        if (field == null) {
+            return 0;
+        }
+        if (Items.tree(field).root() instanceof Number number
+                && number.doubleValue() >= 0
+                && number.doubleValue() <= ConnectorLimits.MILLIS) {
+            return (long) Math.ceil(number.doubleValue());
+        }
+        throw new IOException("the result's \"retryMs\" must be a number from 0 to " + ConnectorLimits.MILLIS);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tidelock.compiler;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.Connector.Channel;
+import dev.tidelock.model.Primitive;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the shard of each keyed buffer, once its nodes have theirs. Such a buffer is never split. Joins that one region feeds share a shard,
+ * since each needs its own to be that region's {@linkplain Ranking root}.
+ */
+final class KeyedPlaces {
+    private final Wiring wiring;
+    private final Shards shards;
+    private final int[] nodeShards;
+    private final DisjointSets feeders;
+    private final Map<Integer, Integer> joinShards = new HashMap<>();
+
+    KeyedPlaces(Wiring wiring, Shards shards, int[] nodeShards) {
+        this.wiring = wiring;
+        this.shards = shards;
+        this.nodeShards = nodeShards;
+        feeders = new DisjointSets(wiring.regionCount);
+        List<Channel> joins = wiring.keyedBuffers().stream()
+                .filter(channel -> channel.primitive() instanceof Primitive.Join)
+                .toList();
+        joins.forEach(join -> join.inputs().forEach(node -> feeders.join(wiring.region(join), wiring.region(node))));
+        joins.forEach(join -> joinShards.merge(feeders.find(wiring.region(join)), ownChoice(join), this::safer));
+    }
+
+    int shardOf(Channel keyed) {
+        return keyed.primitive() instanceof Primitive.Join
+                ? requireNonNull(joinShards.get(feeders.find(wiring.region(keyed))))
+                : ownChoice(keyed);
+    }
+
+    /** Beside its first reader, like a fifo's items. */
+    private int ownChoice(Channel keyed) {
+        return Stream.concat(keyed.outputs().stream(), keyed.inputs().stream())
+                .map(node -> nodeShards[node])
+                .reduce(this::safer)
+                .orElseThrow();
+    }
+
+    private int safer(int first, int second) {
+        return shards.isSiteDurable(first) && !shards.isSiteDurable(second) ? second : first;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tidelock.engine.buffer;
+
+import dev.tidelock.model.Value;
+
+/** What a keyed buffer says of one of the {@link BufferEnd}s that steps use. That end's queue is only a part of what the buffer holds. */
+public interface Coupling {
+    /** How many more items an input has places for. */
+    long room();
+
+    /** Whether an input that has a place takes this very item. Any thread may ask, and then gets only a guess. */
+    boolean accepts(Value item);
+
+    /** Whether an item that it does not accept may be accepted as soon as the steps under way are over. */
+    boolean isCrowded();
+
+    /** Whether more items or places may come in a moment, by themselves. */
+    boolean hasMore();
+
+    /** Whether the end is as it looks, so that it may be a reason. */
+    boolean isExact();
+
+    /** Whether an output's items may be in the wrong order, until the buffer has done its work. */
+    boolean isStale();
+
+    void used(long stepId);
+
+    void holdsChanged();
+}

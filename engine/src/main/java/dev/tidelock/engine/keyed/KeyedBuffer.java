@@ -1,0 +1,325 @@
+package dev.tidelock.engine.keyed;
+
+import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Budget;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.part.Occupant;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.KeyedStore;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one delay, join or jobs on a leader. To the rest of the engine it is a region between plain queues, whose work a {@link Kind} does in place
+ * of an automaton. That work is no step, so the buffer must look as if it took no time:
+ *
+ * <ul>
+ *   <li>While any is pending, the buffer is not <i>settled</i>. No end is then a reason, and no request is refused for lack of its items.
+ *   <li>While a round relies on one of its ends, none is done.
+ * </ul>
+ */
+public final class KeyedBuffer extends Region {
+    /** While anything waits for the clock, that is logged this often. A failover makes it no later than that and the outage. */
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Deadlines that are closer together share a run. */
+    private static final long LEAST_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** No answer has room for more. */
+    private static final long MOST_LISTED_BYTES = 4 << 20;
+
+    /** The ends that no fragment has, in the order of their numbers. */
+    public final List<BufferEnd> hiddenEnds = new ArrayList<>();
+
+    public final KeyedStore store;
+
+    private final Table table;
+    private final Chore runNext = new Chore(part.firing::acceptFirst, this::run);
+    private final Chore absorb = new Chore(context.reporting::add, this::absorb);
+
+    private final Kind kind;
+
+    private boolean settled;
+    private boolean absorbed;
+    private boolean working;
+    private long dueNanos = Kind.NEVER;
+    private Timers.@Nullable Timer timer;
+
+    /** @param ends the part's, by their numbers */
+    public KeyedBuffer(LivePart part, KeyedStore store, List<OwnEnd> ends) {
+        super(
+                part,
+                new Fragment(
+                        -1,
+                        store.buffer.readerShard(),
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of(store.inner.getLast().end()),
+                        List.of()),
+                ends.size());
+        this.store = store;
+        BufferEnd privateSide = hide(store.outer.getLast());
+        List<Queue> queues = new ArrayList<>();
+        for (EndStore side : store.outer) {
+            queues.add(new Queue(
+                    side.equals(privateSide.store) ? privateSide : (BufferEnd) ends.get(side.index()),
+                    hide(store.inner.get(queues.size()))));
+        }
+        table = new Table(store, part, queues, new Occupant(part, Budget.Kind.STATE) {
+            @Override
+            protected void reviewed() {
+                stir();
+            }
+        });
+        table.weigh();
+        kind = Kind.of(table);
+        couple(queues.subList(0, queues.size() - 1).stream()
+                .map(queue -> queue.outer)
+                .toList());
+        stir();
+    }
+
+    /** To be called before the part enters another stage. */
+    public void beforeStage() {
+        absorb();
+        if (part.isRunning()) {
+            table.saveClock();
+        }
+        stir();
+    }
+
+    /** See {@link Kind#contents}. */
+    public List<Value> contents(@Nullable String key, int limit) {
+        List<Value> found = new ArrayList<>();
+        long[] bytes = {0};
+        kind.contents(key)
+                .limit(limit)
+                .takeWhile(_ -> bytes[0] < MOST_LISTED_BYTES)
+                .forEach(item -> {
+                    found.add(item);
+                    bytes[0] += item.size();
+                });
+        return found;
+    }
+
+    /** From 0 to 1. It counts as full while its table has no memory. */
+    public double fullness() {
+        return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());
+    }
+
+    /** What it holds, such as "3 open, 1 waiting at late". Empty if nothing. */
+    public String summary() {
+        return kind.census().entrySet().stream()
+                .filter(count -> count.getValue() > 0)
+                .map(count -> count.getValue() + " " + count.getKey())
+                .collect(Collectors.joining(", ", "", table.isFull() ? "; it has no memory for more" : ""));
+    }
+
+    @Override
+    protected void run() {
+        table.startClock();
+        if (!part.isRunning() || isReliedOn()) {
+            absorb();
+            return;
+        }
+        working = true;
+        absorbed = true;
+        kind.absorb();
+        dueNanos = kind.advance();
+        settled = dueNanos != Kind.AT_ONCE;
+        conclude();
+        if (settled) {
+            setTimer();
+        } else {
+            schedule();
+        }
+    }
+
+    private void absorb() {
+        if (!absorbed && part.isAlive() && !isReliedOn()) {
+            working = true;
+            absorbed = true;
+            kind.absorb();
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        table.save(kind.surplus());
+        table.queues.forEach(Queue::review);
+        working = false;
+    }
+
+    /** There may be work. */
+    private void stir() {
+        if (!working) {
+            settled = false;
+            runNext.schedule();
+        }
+    }
+
+    private boolean isReliedOn() {
+        for (Queue queue : table.queues) {
+            if (queue.outer.reasons > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The ticks of all buffers on a shard fall together, so that they share a record. */
+    private void setTimer() {
+        if (dueNanos == Kind.NEVER) {
+            return;
+        }
+        long untilTickNanos = TICK_NANOS - Math.floorMod(context.nowNanos, TICK_NANOS);
+        long sleepNanos = Math.max(LEAST_SLEEP_NANOS, Math.min(untilTickNanos, dueNanos - table.nowNanos()));
+        if (timer != null && timer.nanosLeft(context.nowNanos) <= sleepNanos) {
+            return;
+        }
+        if (timer != null) {
+            timer.cancel();
+        }
+        timer = context.timers.after(sleepNanos, this::tick);
+    }
+
+    private void tick() {
+        timer = null;
+        if (part.isRunning()) {
+            if (table.nowNanos() - store.tally().timeNanos() > TICK_NANOS / 2) {
+                table.saveClock();
+            }
+            if (dueNanos <= table.nowNanos()) {
+                stir();
+            } else {
+                setTimer();
+            }
+        }
+    }
+
+    private BufferEnd hide(EndStore stored) {
+        hiddenEnds.add(new BufferEnd(stored, this, hiddenEnds.size(), store.buffer));
+        own.ends.add(hiddenEnds.getLast());
+        return hiddenEnds.getLast();
+    }
+
+    private void couple(List<BufferEnd> outer) {
+        for (int end = 0; end < outer.size(); end++) {
+            int used = end;
+            outer.get(end).region.pagedEnds.add(outer.get(end));
+            outer.get(end)
+                    .couple(
+                            new Side(end),
+                            IntStream.range(0, outer.size())
+                                    .filter(other -> other != used && kind.affects(used, other))
+                                    .mapToObj(outer::get)
+                                    .toList());
+        }
+    }
+
+    @Override
+    protected void wake(LiveEnd end) {
+        stir();
+    }
+
+    @Override
+    public void report(LiveEnd end) {}
+
+    @Override
+    protected void report(Lane lane) {
+        stir();
+    }
+
+    @Override
+    public void roomChanged() {}
+
+    @Override
+    public boolean coordinatesOthers() {
+        return false;
+    }
+
+    @Override
+    public boolean awaitsVerdict(Lane lane) {
+        return false;
+    }
+
+    @Override
+    public boolean reaches(int shard) {
+        return false;
+    }
+
+    @Override
+    protected boolean isSearching() {
+        return false;
+    }
+
+    private final class Side implements Coupling {
+        private final int end;
+
+        Side(int end) {
+            this.end = end;
+        }
+
+        @Override
+        public long room() {
+            return Math.max(0, kind.room(end));
+        }
+
+        @Override
+        public boolean accepts(Value item) {
+            return end >= store.inputs() || kind.accepts(end, item);
+        }
+
+        @Override
+        public boolean isCrowded() {
+            return !settled || kind.isCrowded();
+        }
+
+        @Override
+        public boolean hasMore() {
+            return !settled || kind.hasMore(end);
+        }
+
+        @Override
+        public boolean isExact() {
+            return settled && kind.isExact(end);
+        }
+
+        @Override
+        public boolean isStale() {
+            return kind.isStale(end);
+        }
+
+        @Override
+        public void used(long stepId) {
+            kind.used(end, stepId);
+            absorbed = false;
+            absorb.schedule();
+            stir();
+        }
+
+        @Override
+        public void holdsChanged() {
+            BufferEnd outer = table.queues.get(end).outer;
+            // Work may have waited for a reason to let go, or for a round that came to nothing.
+            if (!outer.isHeld() && (!settled || kind.awaitsRounds())) {
+                absorb.schedule();
+                stir();
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tidelock.engine.keyed;
+
+import dev.tidelock.engine.buffer.Coupling;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One kind of keyed buffer: it moves items from its inlets, through its {@link Table}, to its outlets. A {@link KeyedBuffer} calls it,
+ * on the leader only, and makes it afresh in each term.
+ *
+ * <p>All that it must remember is in the table and the queues. It learns of steps only from what they have left there, so any state
+ * between two calls can be saved, moved and taken up again.
+ */
+interface Kind {
+    /** From {@link #advance}: time alone will change nothing. */
+    long NEVER = Long.MAX_VALUE;
+
+    /** From {@link #advance}: it has run out of its slice, with work left. */
+    long AT_ONCE = Long.MIN_VALUE;
+
+    static Kind of(Table table) {
+        return switch (table.store.definition) {
+            case Primitive.Delay delay -> new Delay(delay, table);
+            case Primitive.Join join -> new Join(join, table);
+            case Primitive.Jobs jobs -> new Jobs(jobs, table);
+        };
+    }
+
+    /** A step has used that end. It must write nothing here. */
+    default void used(int end, long stepId) {}
+
+    /** Takes in what steps have done. It is called before their record is cut, and also while the part is paused. */
+    default void absorb() {}
+
+    /** Does what is due, and fills the outlets. Returns the table's time at which it is next needed. */
+    long advance();
+
+    /** Whether work waits until undecided rounds are over. */
+    default boolean awaitsRounds() {
+        return false;
+    }
+
+    /** Whether a step at the one end can at once change what the other can do. */
+    boolean affects(int used, int other);
+
+    /** How many more things it holds than the queues that {@linkplain Primitive.Keyed#counts count}. */
+    default long surplus() {
+        return 0;
+    }
+
+    /** See {@link Coupling#room}, and likewise for the next five. */
+    long room(int input);
+
+    default boolean accepts(int input, Value item) {
+        return true;
+    }
+
+    default boolean isCrowded() {
+        return false;
+    }
+
+    default boolean hasMore(int end) {
+        return false;
+    }
+
+    default boolean isExact(int end) {
+        return true;
+    }
+
+    default boolean isStale(int end) {
+        return false;
+    }
+
+    /** What it holds in the heap, for {@code inspect}: all of it, or that of one key. */
+    Stream<Value> contents(@Nullable String key);
+
+    /** How many things are in each state, by words such as "open". */
+    Map<String, Long> census();
+}

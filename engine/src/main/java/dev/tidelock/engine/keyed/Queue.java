@@ -1,0 +1,86 @@
+package dev.tidelock.engine.keyed;
+
+import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.model.Value;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One of a keyed buffer's queues, as its {@link Kind} uses it: it reads the inlets and writes the outlets. Each goes to disk like any fifo. */
+final class Queue {
+    /** An outlet that is filled only for its readers has about this much ready. */
+    private static final long READY_BYTES = 512 << 10;
+
+    /** The side that steps use, or the writing side of the private queue. */
+    final BufferEnd outer;
+
+    final Items items;
+
+    private final BufferEnd inner;
+    private boolean changed;
+
+    Queue(BufferEnd outer, BufferEnd inner) {
+        this.outer = outer;
+        this.inner = inner;
+        this.items = outer.store.items();
+    }
+
+    /** Null while it is on disk. The buffer is woken when more of the front has been read. */
+    @Nullable
+    Value nearFront(long index) {
+        if (index < items.loadedEnd()) {
+            return items.at(index);
+        }
+        wake();
+        return null;
+    }
+
+    /** Also tells the read-ahead that the front is wanted. */
+    void wake() {
+        inner.changed();
+    }
+
+    Stream<Value> loaded() {
+        return items.loaded();
+    }
+
+    void add(Value item) {
+        write(new Effect.Append(outer.store.index(), item));
+    }
+
+    void dropBefore(long index) {
+        if (index > items.start()) {
+            write(new Effect.Delivered(outer.store.index(), index));
+        }
+    }
+
+    /** Whether an outlet's readers could use one more item that might as well stay where it is. */
+    boolean wantsMore() {
+        return items.size() == 0 || (items.heapBytes() < READY_BYTES && !items.hasChunks() && !isOverLimit());
+    }
+
+    /** Whether an outlet has all the memory that it may. */
+    boolean isOverLimit() {
+        return inner.isOverLimit();
+    }
+
+    /** How many steps of undecided rounds would use the outer side. */
+    int undecided() {
+        return outer.uses + outer.reserved + outer.unreserved;
+    }
+
+    /** Tells both sides, and so the outer one's region, how things stand. */
+    void review() {
+        if (changed) {
+            changed = false;
+            inner.contentsChanged();
+        }
+        outer.contentsChanged();
+    }
+
+    private void write(Effect effect) {
+        outer.region.part.write(effect);
+        changed = true;
+    }
+}

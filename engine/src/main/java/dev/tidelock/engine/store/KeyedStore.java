@@ -1,0 +1,196 @@
+package dev.tidelock.engine.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one keyed buffer: a queue at each of its ends, a private queue, and a table of rows with a clock. Every copy applies
+ * its effects, and only the leader knows what they mean.
+ *
+ * <p>Steps use the <i>outer</i> side of each end's queue. The inner sides, and both sides of the private queue, are in no fragment, and are
+ * numbered after the part's other ends. The outer side of the first output is the buffer's <i>face</i>, which stands for all of it in counts and changes.
+ */
+public final class KeyedStore {
+    /** A row's objects here, and in the leader's indexes. */
+    private static final int ROW_BYTES = 400;
+
+    /** More than any buffer has queues. */
+    private static final int QUEUES_LIMIT = 2 * ConnectorLimits.JOIN_INPUTS;
+
+    public final Buffer buffer;
+    public final Primitive.Keyed definition;
+
+    /** By the buffer's end, and last the writing side of the private queue. */
+    public final List<EndStore> outer;
+
+    /** Likewise, and last the reading side of the private queue. */
+    public final List<EndStore> inner;
+
+    private final int inputs;
+    private SequencedMap<Long, Effect.Row> rows = new LinkedHashMap<>(0);
+    private Effect.Tally tally;
+    private long rowHeapBytes;
+    private long rowItemBytes;
+
+    /** Adds the ends that no fragment has to {@code ends}. */
+    KeyedStore(
+            Buffer buffer, BiFunction<End.Kind, String, EndStore> named, List<EndStore> ends, Supplier<Items> queues) {
+        this.buffer = buffer;
+        this.definition = requireNonNull(buffer.keyed());
+        this.inputs = definition.inputNames().size();
+        outer = new ArrayList<>();
+        for (String name : buffer.endNames()) {
+            outer.add(named.apply(outer.size() < inputs() ? End.Kind.PUSH : End.Kind.POP, name));
+        }
+        outer.add(addSide(face(), queues.get(), ends));
+        inner = outer.stream().map(side -> addSide(side, side.items(), ends)).toList();
+        Iterables.concat(outer, inner).forEach(side -> side.keyed = this);
+        tally = new Effect.Tally(face().index(), 0, 0, 0);
+    }
+
+    public int inputs() {
+        return inputs;
+    }
+
+    public EndStore face() {
+        return outer.get(inputs());
+    }
+
+    public Effect.Tally tally() {
+        return tally;
+    }
+
+    /** In the order in which they were added. */
+    public SequencedCollection<Effect.Row> rows() {
+        return rows.sequencedValues();
+    }
+
+    public Effect.Row row(long id) {
+        return requireNonNull(rows.get(id));
+    }
+
+    /** How many items, groups or jobs it holds. */
+    public long held() {
+        long held = tally.surplus();
+        for (int end = 0; end < outer.size() - 1; end++) {
+            held += definition.counts(end) ? outer.get(end).items().size() : 0;
+        }
+        return held;
+    }
+
+    /** Of the values in it, on disk or not. */
+    public long bytes() {
+        return rowItemBytes + sum(Items::bytes);
+    }
+
+    public long heapBytes() {
+        return rowHeapBytes + sum(Items::heapBytes);
+    }
+
+    public long rowHeapBytes() {
+        return rowHeapBytes;
+    }
+
+    /** Over all its queues. */
+    public long sum(ToLongFunction<Items> measure) {
+        return outer.stream().map(EndStore::items).mapToLong(measure).sum();
+    }
+
+    /** The effects that rebuild it in another deployment, whose face has that number. {@link PartStore#resolve} finds the other ends there. */
+    public Iterable<Effect> describeFor(int face) {
+        List<Iterable<Effect>> runs = new ArrayList<>();
+        for (EndStore side : outer) {
+            int end = -1 - (face * QUEUES_LIMIT + runs.size());
+            Items items = side.items();
+            runs.add(Iterables.concat(
+                    List.of(new Effect.Restart(end, items.start())), items.describe(end, items.start(), items.end())));
+        }
+        List<Effect> table = new ArrayList<>();
+        describeTable(face, table::add);
+        runs.add(table);
+        return Iterables.concat(runs);
+    }
+
+    /** Gives the effects that drop all that it holds. */
+    public void empty(Consumer<Effect> out) {
+        outer.forEach(
+                side -> out.accept(new Effect.Restart(side.index(), side.items().end())));
+        out.accept(new Effect.DropRows(face().index()));
+    }
+
+    static int resolve(int written, List<EndStore> ends) {
+        return requireNonNull(ends.get((-1 - written) / QUEUES_LIMIT).keyed)
+                .outer
+                .get((-1 - written) % QUEUES_LIMIT)
+                .index();
+    }
+
+    void describeTable(int face, Consumer<Effect> out) {
+        out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
+        for (Effect.Row row : rows.values()) {
+            out.accept(row.end() == face ? row : whole(face, row, row.items()));
+        }
+    }
+
+    void apply(Effect.OnTable effect) {
+        switch (effect) {
+            case Effect.Tally next -> tally = next;
+            case Effect.Row change -> {
+                Effect.Row row = change.keptItems() == 0
+                        ? change
+                        : whole(
+                                change.end(),
+                                change,
+                                ImmutableList.<Value>builder()
+                                        .addAll(row(change.id()).items().subList(0, change.keptItems()))
+                                        .addAll(change.items())
+                                        .build());
+                count(row, 1);
+                count(rows.put(row.id(), row), -1);
+            }
+            case Effect.DropRow drop -> count(rows.remove(drop.id()), -1);
+            case Effect.DropRows all -> {
+                rows = new LinkedHashMap<>(0);
+                rowHeapBytes = 0;
+                rowItemBytes = 0;
+                tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
+            }
+        }
+    }
+
+    private static Effect.Row whole(int end, Effect.Row row, List<Value> items) {
+        return new Effect.Row(end, row.id(), row.key(), row.timeNanos(), row.marks(), 0, items);
+    }
+
+    private void count(Effect.@Nullable Row row, long sign) {
+        if (row != null) {
+            rowHeapBytes += sign * (ROW_BYTES + 2L * row.key().length());
+            for (Value item : row.items()) {
+                rowHeapBytes += sign * item.heapBytes();
+                rowItemBytes += sign * item.size();
+            }
+        }
+    }
+
+    private static EndStore addSide(EndStore other, Items items, List<EndStore> ends) {
+        ends.add(other.opposite(ends.size(), items));
+        return ends.getLast();
+    }
+}

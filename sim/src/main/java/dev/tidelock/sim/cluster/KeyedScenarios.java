@@ -1,0 +1,48 @@
+package dev.tidelock.sim.cluster;
+
+import dev.tidelock.model.Connector;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Connectors with a delay, a join or jobs, for {@link Simulation#runKeyed}. Their times and capacities are drawn so that all of them matter. */
+final class KeyedScenarios {
+    /** Answers by the job's number and the attempt: a value, an error, a postponement, an extension, or no result at all. */
+    private static final String WORKER =
+            "transformer<\"[{'ticket': value.ticket, 'value': -value.job}, {'ticket': value.ticket, 'error': value.attempt},"
+                    + " {'ticket': value.ticket, 'error': 0, 'retryMs': 80}, {'ticket': value.ticket, 'extend': true}, {'ticket': value.ticket, 'value': 0},"
+                    + " {'ticket': value.ticket}][(value.job + value.attempt) % 6]\">";
+
+    private static final List<String> SHAPES = List.of(
+            "(a, b, out) { sync(a, m) sync(b, m) delay<TIME, K>(m, n) sync(n, out) }",
+            "(a, out) { lossy(a, m) delay<TIME, K>(m, n) fifo1(n, o) delay<TIME, 2>(o, out) }",
+            "(hi, lo, out) { delay<TIME, K>(hi, h) sync(lo, l) prioritymerger(h, l, m) sync(m, out) }",
+            "(a, b, out, late) { sync(a, in[1]) sync(b, in[2]) join<KEY, TIME, K>(in[1..2], out, late) }",
+            "(in[1..3], out, late) { join<KEY, TIME, K>(in[1..3], o, l) sync(o, out) sync(l, late) }",
+            "(a, out, late) { filter<\"value % 4 < 2\">(a, in[1]) filter<\"value % 4 > 0\">(a, in[2]) join<KEY, TIME, K>(in[1..2], out, late) }",
+            "(a, b, out) { lossy(a, in[1]) fifo1(b, in[2]) join<KEY, TIME, K>(in[1..2], o, l) prioritymerger(o, l, out) }",
+            "(in[1..2], lo, out, late) { join<KEY, TIME, K>(in[1..2], h, late) prioritymerger(h, lo, out) }",
+            "(a, b, w, x, y, z) { sync(a, in[1]) sync(b, in[2]) join<KEY, TIME, K>(in[1..2], w, x) join<\"0\", TIME, 2>(in[1..2], y, z) }",
+            "(in, work, out, failed) { jobs<ORDER, TIME, 3, K>(in, w, r, out, failed) sync(w, work) fifo<2>(w, v) WORKER(v, r) }",
+            "(in, work, out, failed) { jobs<ORDER, TIME, 2, K>(in, w, r, out, failed) sync(w, work) WORKER(w, r) }",
+            "(in, work, go, out) { lossy(in, i) jobs<ORDER, TIME, 2, K>(i, w, r, out, out) sync(w, work)"
+                    + " lossy(w, u) fifo<4>(u, v) syncdrain(v, go) WORKER(v, r) }",
+            "(in, lo, work, out, failed) { jobs<ORDER, TIME, 2, K>(in, w, r, out, failed) prioritymerger(w, lo, work) fifo<9>(w, v) WORKER(v, r) }");
+
+    private KeyedScenarios() {}
+
+    static Connector draw(SplittableRandom random) {
+        String shape = pick(random, SHAPES)
+                .replace("WORKER", WORKER)
+                .replace("ORDER", pick(random, List.of("\"\"", "KEY", "KEY")))
+                .replace(
+                        "KEY",
+                        pick(random, List.of("\"value % 2\"", "\"string(value % 3)\"", "\"6 / (value % 7) % 2\"")))
+                .replace("TIME", pick(random, List.of("\"1ms\"", "\"40ms\"", "\"150ms\"", "\"600ms\"")))
+                .replace("K>", pick(random, List.of("1>", "2>", "5>", "200>")));
+        return Scenario.compile(shape);
+    }
+
+    private static String pick(SplittableRandom random, List<String> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}

@@ -1,0 +1,193 @@
+package dev.tidelock.verify.meaning;
+
+import com.google.common.math.LongMath;
+import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a delay, a join or jobs does, as functions of its {@link Entry entries}, which are numbered oldest first. The reference and the search both
+ * use it. Time is only a lower bound: a {@linkplain #timeouts timeout} may happen whenever it is due, or stay away.
+ */
+public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel {
+    /** As an entry's output: it is not ready to leave. */
+    static final int INSIDE = -1;
+
+    /** Added to the output of an entry that must wait for another to leave. */
+    static final int HELD_BACK = 10;
+
+    /** As a time: nothing is due. */
+    static final long NEVER = Long.MAX_VALUE;
+
+    /**
+     * An item, a group or a job.
+     *
+     * @param output by which it is to leave
+     * @param turn orders those that are to leave
+     * @param sinceNs it was not so before this time
+     * @param dueNs from then on, it may time out
+     * @param ticket of a job that is leased
+     */
+    public record Entry(
+            Value key,
+            List<Optional<Value>> items,
+            int output,
+            long turn,
+            long sinceNs,
+            long dueNs,
+            @Nullable Value ticket) {
+        public boolean isInside() {
+            return output == INSIDE;
+        }
+
+        /** The output by which it will leave, if it is not inside. */
+        public int exit() {
+            return output % HELD_BACK;
+        }
+
+        /** Whether it waits at its output. */
+        public boolean hasPlace() {
+            return output != INSIDE && output < HELD_BACK;
+        }
+
+        static Entry inside(Value key, List<Optional<Value>> items, long sinceNs, long dueNs) {
+            return new Entry(key, items, INSIDE, 0, sinceNs, dueNs, null);
+        }
+    }
+
+    /** Replaces, adds or removes one entry. */
+    public record Change(long id, @Nullable Entry entry) {
+        static final Change NONE = new Change(-1, null);
+
+        /** Returns the change that takes it back. */
+        public Change applyTo(SortedMap<Long, Entry> held) {
+            return new Change(id, entry == null ? held.remove(id) : held.put(id, entry));
+        }
+    }
+
+    /** What an output gives, of which entry, and from when at the earliest. */
+    public record Offer(long id, Value value, long sinceNs) {}
+
+    /** Names attempts. A server may choose any names, so a checker has to learn them. */
+    public interface Tickets {
+        Tickets MADE_UP = (id, _, attempt) -> Value.json("\"%d-%016x\"".formatted(id, attempt));
+
+        Value of(long id, Value job, int attempt);
+    }
+
+    /** The form of a ticket, with its quotation marks. */
+    public static final Pattern TICKET = Pattern.compile("\"[0-9]{1,18}-[0-9a-f]{16}\"");
+
+    final Primitive.Keyed buffer;
+
+    private final Map<Value, Value> keys = new HashMap<>(0);
+
+    KeyedModel(Primitive.Keyed buffer) {
+        this.buffer = buffer;
+    }
+
+    public static KeyedModel of(Primitive.Keyed buffer, Tickets tickets) {
+        return switch (buffer) {
+            case Primitive.Delay delay -> new DelayModel(delay);
+            case Primitive.Join join -> new JoinModel(join);
+            case Primitive.Jobs jobs -> new JobsModel(jobs, tickets);
+        };
+    }
+
+    /** Fails if the input cannot use the item. */
+    public void check(int input, Value item) throws ExpressionFailure {
+        if (item.opaque()
+                || item.size()
+                        > ConnectorLimits.COMBINED_BYTES / buffer.inputNames().size()) {
+            throw new ExpressionFailure("the item cannot be part of another");
+        }
+    }
+
+    /** For an item that passes the {@link #check}. It is judged before the step. */
+    public boolean hasRoom(SortedMap<Long, Entry> held, int input, Value item) {
+        return held.size() < buffer.capacity();
+    }
+
+    /** The item enters, no sooner than {@code nowNs}. */
+    public abstract Change push(SortedMap<Long, Entry> held, int input, Value item, long nowNs);
+
+    public Optional<Offer> offer(SortedMap<Long, Entry> held, int output) {
+        return held.entrySet().stream()
+                .filter(each -> each.getValue().output() == output)
+                .min(Comparator.comparingLong(each -> each.getValue().turn()))
+                .map(first -> new Offer(
+                        first.getKey(),
+                        render(first.getValue()),
+                        first.getValue().sinceNs()));
+    }
+
+    /** The offer is taken, no sooner than {@code nowNs}. */
+    public List<Change> pop(SortedMap<Long, Entry> held, int output, Offer offer, long nowNs) {
+        return List.of(new Change(offer.id(), null));
+    }
+
+    /** What time alone may do next, up to then. */
+    public List<Change> timeouts(SortedMap<Long, Entry> held, long untilNs) {
+        return held.entrySet().stream()
+                .filter(each -> each.getValue().dueNs() != NEVER)
+                .limit(timesOutInOrder() ? 1 : Long.MAX_VALUE)
+                .filter(each -> each.getValue().dueNs() <= untilNs)
+                .map(each -> new Change(each.getKey(), timedOut(held, each.getKey())))
+                .toList();
+    }
+
+    boolean timesOutInOrder() {
+        return true;
+    }
+
+    abstract Entry timedOut(SortedMap<Long, Entry> held, long id);
+
+    /** What leaves. */
+    abstract Value render(Entry entry);
+
+    Value key(Value item) throws ExpressionFailure {
+        Value key = keys.get(item);
+        if (key == null) {
+            key = Expression.overItem(buffer.key()).key(item);
+            keys.put(item, key);
+        }
+        return key;
+    }
+
+    /** JSON null if it has none. */
+    public Value keyOf(Value item) {
+        try {
+            return key(item);
+        } catch (ExpressionFailure _) {
+            return Value.NULL;
+        }
+    }
+
+    static long nextId(SortedMap<Long, Entry> held) {
+        return held.isEmpty() ? 0 : held.lastKey() + 1;
+    }
+
+    static long nextTurn(SortedMap<Long, Entry> held) {
+        return held.values().stream().mapToLong(Entry::turn).max().orElse(0) + 1;
+    }
+
+    static long after(long nowNs, long millis) {
+        return Math.min(NEVER - 1, LongMath.saturatedAdd(nowNs, TimeUnit.MILLISECONDS.toNanos(millis)));
+    }
+
+    static String list(List<Optional<Value>> items) {
+        return items.stream()
+                .map(item -> item.orElse(Value.NULL).toString())
+                .collect(Collectors.joining(",", "[", "]"));
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidelock.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.reference.ConnectorBuilder;
+import dev.tidelock.verify.reference.Reference;
+import dev.tidelock.verify.reference.Request;
+import dev.tidelock.verify.reference.State;
+import dev.tidelock.verify.reference.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The history checker and the reference, on delays, joins and jobs of one second. */
+class KeyedHistoriesTest {
+    private static final Connector DELAY =
+            new ConnectorBuilder().add(new Primitive.Delay(1000, 2), "a", "out").ports("a", "out");
+    private static final Connector JOIN = new ConnectorBuilder()
+            .add(new Primitive.Join("value % 2", 1000, 2, 2), "a b", "out late")
+            .ports("a b", "out late");
+    private static final Connector JOBS = new ConnectorBuilder()
+            .add(new Primitive.Jobs("value % 2", 1000, 2, 3), "a result", "work out failed")
+            .ports("a result", "work out failed");
+
+    /** Operations are {@code PORT=VALUE}, one after the other, and {@code wait} lets a second pass. */
+    private static Findings check(Connector connector, String history) {
+        HistoryChecker checker = new HistoryChecker(Map.of("c", connector)).fresh(true);
+        Multiset<String> seqs = HashMultiset.create();
+        long nowNs = 0;
+        for (String word : Splitter.on(' ').split(history)) {
+            nowNs += word.equals("wait") ? 1_000_000_000 : 1000;
+            if (!word.equals("wait")) {
+                String[] parts = word.split("=", 2);
+                String value = parts[1].replaceAll("T(\\d)", "'ticket':'0-000000000000000$1'")
+                        .replace('\'', '"');
+                Operation operation = Set.of("a", "b", "result").contains(parts[0]) ? Operation.PUT : Operation.TAKE;
+                checker.add(new Call(
+                        operation,
+                        "c/" + parts[0],
+                        "x",
+                        seqs.add(parts[0], 1) + 1L,
+                        Value.json(value),
+                        nowNs,
+                        nowNs + 1,
+                        Outcome.COMPLETED,
+                        "" + nowNs));
+            }
+        }
+        return checker.check();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            delay | true  | a=1 a=2 wait out=1 a=3 out=2
+            delay | false | a=1 out=1
+            delay | false | a=1 a=2 a=3
+            join  | true  | a=1 a=3 b=5 out={'key':1,'items':[1,5]} b=2 wait late={'key':1,'items':[3,null]}
+            join  | true  | a=1 wait a=3 b=5 out={'key':1,'items':[3,5]}
+            join  | false | a=1 a=3 b=5 out={'key':1,'items':[3,5]}
+            join  | false | a=1 a=3 b=2
+            join  | false | a=1 late={'key':1,'items':[1,null]}
+            jobs  | true  | a=1 a=3 a=2 work={T1,'attempt':1,'job':1} work={T2,'attempt':1,'job':2} result={T2,'value':0} out={'job':2,'value':0}
+            jobs  | true  | a=1 work={T1,'attempt':1,'job':1} wait work={T2,'attempt':2,'job':1} result={T2,'error':7} failed={'job':1,'errors':['lease\\u0020expired',7]}
+            jobs  | false | a=1 a=3 work={T1,'attempt':1,'job':1} work={T2,'attempt':1,'job':3}
+            jobs  | false | a=1 work={T1,'attempt':1,'job':1} work={T2,'attempt':2,'job':1}
+            jobs  | false | a=1 work={T1,'attempt':1,'job':1} wait work={T2,'attempt':2,'job':1} result={T1,'value':0} out={'job':1,'value':0}
+            jobs  | false | a=1 work={T1,'attempt':1,'job':1} result={T1,'error':0,'retryMs':5} work={T2,'attempt':2,'job':1}
+            """)
+    void aHistoryIsJudged(String kind, boolean allowed, String history) {
+        Findings findings = check(kind.equals("delay") ? DELAY : kind.equals("join") ? JOIN : JOBS, history);
+        assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
+    @Test
+    void theReferenceGivesAnItemOnlyAfterATimeout() {
+        for (Connector connector : List.of(DELAY, JOIN)) {
+            Reference reference = new Reference(connector);
+            List<Request> take = List.of(new Request(connector.ports().getLast().name(), "x", null));
+            State held = reference
+                    .steps(reference.initial(), List.of(new Request("a", "x", Value.json("1"))))
+                    .getFirst()
+                    .next();
+            assertThat(reference.steps(held, take)).isEmpty();
+            assertThat(reference.steps(reference.timeouts(held).getFirst(), take))
+                    .extracting(Step::next)
+                    .containsExactly(reference.initial());
+        }
+    }
+}
