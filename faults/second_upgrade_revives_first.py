@@ -10,8 +10,10 @@ With `--control` s3's backup is from before the first upgrade, and so older stil
 In two other ways the upgrade is the history to keep, and only s3 has it. With `--way before` s1 and s2 get their
 backups from before it. With `--way reversed` they get those of the old release's later work, which came first and was
 given up. Where the folders leave doubt the cluster stops, and the operator recovers from the history to keep.
+That upgrade was adopted, so `adopt` must refuse the two older folders, and the operator empties them as it says.
 """
 
+import shutil
 import time
 from pathlib import Path
 
@@ -80,6 +82,12 @@ def case() -> Verdict:
         c.launch_all([0, 1])
         time.sleep(args.late)
         c.launch_all([2])
+        if args.way != "back":
+            require(until(lambda: "another history" in c.cli("adopt", "--yes").text, 25), c.waits())
+            c.stop_all()
+            for server in 0, 1:
+                shutil.rmtree(c.servers[server].data)
+            c.launch_all(ALL)
         until(lambda: not c.recover_stopped() and c.healthy(), 25)
         healthy = c.becomes_healthy(3, 25)
         say("healthy after the second upgrade:", healthy, c.waits())
