@@ -231,7 +231,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</argLine>
+            <argLine>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -Dtest.fork=${surefire.forkNumber}</argLine>
             <!-- A test that hangs is interrupted and shows all stacks. A JVM that hangs even so is ended. -->
             <properties>
               <configurationParameters>

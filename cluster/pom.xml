@@ -7,6 +7,10 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>tidelock-cluster</artifactId>
+  <properties>
+    <!-- Its tests mostly wait, so a large machine runs several classes at once. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tidelock</groupId>

@@ -221,10 +221,10 @@ final class TestCluster implements AutoCloseable {
         return "127.0.0.1:" + ports.computeIfAbsent(id, _ -> freePort());
     }
 
-    /** Below the range from which the system picks, so that no connection takes the port while its server is down. */
+    /** Below the range from which the system picks, so that no connection takes the port while its server is down. Each JVM has its own range. */
     private int freePort() {
         while (true) {
-            int port = ThreadLocalRandom.current().nextInt(22_500, 23_000);
+            int port = ThreadLocalRandom.current().nextInt(22_000, 22_500) + 500 * Integer.getInteger("test.fork", 1);
             try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 if (!ports.containsValue(port)) {
                     return socket.getLocalPort();
