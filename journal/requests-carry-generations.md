@@ -58,7 +58,7 @@ A plain request can still outlive its name's tombstone, also at a paused server,
 
 The first plan refused every `resume` without a generation. But a hand-written client may send that, as `put_fires_after_stream_resume` does, and 0.1.0's libraries look the same.
 So those are refused when they reconnect to a resumed name without a generation. Those of 0.2.0 set `reconnects`, and are refused as they resume.
-Their other openings are byte for byte those of 0.3.0, and stay in [the limits](../docs/limits.md#late-requests). `protocol` tells later releases apart.
+Their other openings are byte for byte those of 0.3.0, and stay in [the limits](../docs/api.md#late-requests). `protocol` tells later releases apart.
 
 **Checks.** `faults/replayed_requests_act.py` replays about 10,000 stale requests, streams and admin changes through kills, pauses and moves. Its `--control` replays
 current ones, and fails. `spec/sessions.pml` fails without each rule. `GenerationsTest` covers lost tombstones.
