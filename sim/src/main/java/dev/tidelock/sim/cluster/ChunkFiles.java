@@ -36,6 +36,10 @@ final class ChunkFiles implements ChunkSink {
         }
     }
 
+    boolean has(Chunk chunk) {
+        return files.containsKey(chunk);
+    }
+
     void keepOnly(Set<Chunk> listed) {
         files.keySet().retainAll(listed);
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Buffers whose middles are in chunks, on a disk that the tests hold up and break. */
 class BacklogTest {
     private static final String QUEUE = "(in, out) { fifo<100000>(in, x) sync(x, out) }";
+    private static final String RIVALS = "(in, rival, out) { fifo<100000>(in, x) sync(x, y) sync(rival, y) sync(y, out) }";
     private static final List<Value> ITEMS =
             IntStream.range(0, 5000).mapToObj(Service::item).toList();
 
@@ -145,6 +146,46 @@ class BacklogTest {
 
         assertThat(causes).extracting(Explanation.Cause::kind).containsExactly(Explanation.Kind.BUFFER_UNREAD);
         assertThat(seen).isEqualTo(ITEMS.subList(head, head + 500));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 y=1 rival=1 out=2", "in=1 x=1 y=0 rival=0 out=0"})
+    void aCoordinatorElsewhereRefusesNoTakeAtAnUnloadedHead(String placement) {
+        Disk disk = new Disk(RIVALS, placement);
+        disk.fill();
+        Service out = disk.takeHead();
+        int head = out.taken.size();
+        out.poll(0);
+        disk.cluster.run(200);
+        disk.run(50);
+        assertThat(out.taken).isEqualTo(ITEMS.subList(0, head + 1));
+    }
+
+    @Test
+    void anItemKeepsItsTurnWhileItIsRead() {
+        Disk disk = new Disk(RIVALS, "in=0 x=0 y=0 rival=0 out=0");
+        disk.fill();
+        Service out = disk.takeHead();
+        int head = out.taken.size();
+        disk.cluster.open("rival").put(Value.NULL);
+        disk.cluster.run(50);
+        disk.run(50);
+        out.take();
+        disk.run(50);
+        assertThat(out.taken).isEqualTo(ITEMS.subList(0, head + 1));
+    }
+
+    @Test
+    void evictionsSpoilNoRoundOfAFarReader() {
+        Disk disk = new Disk(RIVALS, "in=0 x=0 y=1 rival=1 out=2");
+        disk.fill();
+        disk.cluster.spread(40);
+        Service out = disk.takeAll();
+        Admin admin = disk.cluster.host(0).engine.admin();
+        disk.run(2000, () -> admin.limitMemory(disk.cluster.millis() % 50 < 25 ? 4000 : 1 << 30, 0));
+
+        assertThat(out.taken).hasSizeGreaterThan(500).isEqualTo(ITEMS.subList(0, out.taken.size()));
+        assertThat(disk.cluster.count("aborted_rounds")).isZero();
     }
 
     @Test

@@ -36,7 +36,7 @@ class SteppedDisk implements ChunkIo {
 
     @Override
     public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
-        calls.add(failing ? failed : () -> loaded.accept(cluster.chunks.read(chunk)));
+        calls.add(failing || !cluster.chunks.has(chunk) ? failed : () -> loaded.accept(cluster.chunks.read(chunk)));
     }
 
     final void attach() {
