@@ -114,14 +114,22 @@ class ArchitectureTest {
     }
 
     @Test
-    void noTimeOfDayReachesAnEngineOrReplication() {
+    void theTimeOfDayReachesNoDecisionOfAnEngineOrOfReplication() {
         noClasses()
                 .that()
                 .resideInAnyPackage(packages("engine"), packages("cluster.shard"), packages("replication"))
+                .and()
+                .doNotHaveFullyQualifiedName("dev.tidelock.cluster.shard.EngineHost$Services")
                 .should()
                 .accessTargetWhere(describe("it is the time of day", access -> isOneOf(TIME_OF_DAY, access)))
                 .because("a wrong clock must not change the order of service, or choose between histories")
                 .check(PRODUCT);
+        assertThat(Stream.of(PRODUCT.get("dev.tidelock.engine.Host").getMethod("epochMillis", long.class),
+                        PRODUCT.get("dev.tidelock.engine.turn.Context").getMethod("epochMillis"))
+                .flatMap(method -> method.getAccessesToSelf().stream()))
+                .as("who asks for the time of day, which only dates items for reports")
+                .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "." + access.getOrigin().getName())
+                .containsOnly("Context.epochMillis", "AgeWatch.look", "BufferEnd.oldestAgeMillis");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
                 .extracting(JavaMethod::getName)

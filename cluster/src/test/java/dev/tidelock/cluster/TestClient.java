@@ -106,6 +106,12 @@ final class TestClient {
     private static final class Listener implements Caller {
         final CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
 
+        /** It takes in only its first answer. */
+        @Override
+        public boolean isCongested() {
+            return answer.isDone();
+        }
+
         void retry() {
             answer.complete(Optional.empty());
         }

@@ -185,7 +185,7 @@ class BacklogTest {
         disk.run(2000, () -> admin.limitMemory(disk.cluster.millis() % 50 < 25 ? 4000 : 1 << 30, 0));
 
         assertThat(out.taken).hasSizeGreaterThan(500).isEqualTo(ITEMS.subList(0, out.taken.size()));
-        assertThat(disk.cluster.count("aborted_rounds")).isZero();
+        assertThat(disk.cluster.count("aborted_rounds") + disk.cluster.count("voided_rounds")).isZero();
     }
 
     @Test
