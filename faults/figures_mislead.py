@@ -5,7 +5,7 @@ refusals  Puts that an expression refuses count as neither puts nor steps.
 counters  A connector's counters do not fall when it leaves a server.
 bytes     A buffer that holds as many bytes as it may is full, however many places are free.
 silence   A server that does not answer holds an unknown number of items, and not 0.
-letters   `why` names the dead letters when they are full.
+letters   `top` counts the dead letters, also those on disk, and they hold no writer back.
 """
 
 import json
@@ -63,8 +63,12 @@ def silence(c: Cluster) -> Verdict:
 def letters(c: Cluster) -> Verdict:
     c.deploy("picky", f"(in, out) {{ fifo<1000>(in, a) {CHECKED}(a, b) fifo<10>(b, out) }}")
     c.cli("put", "picky/in", feed=c.file("items", (json.dumps({"amout": 1}) + "\n") * (65_536 + 1000))).check()
-    why = c.cli("why", "picky/in").check().text
-    return "dead-letter is full" in why, f"why says {why!r}"
+    c.put("picky/in", "careful", 1, {"amount": 1}, timeoutMs=10_000).check()
+
+    def counted() -> int:
+        return sum(connector["deadLetters"] or 0 for connector in top(c)["connectors"])
+
+    return until(lambda: counted() == 66_536, 20), f"top counts {counted()} of 66536 dead letters"
 
 
 def case() -> Verdict:

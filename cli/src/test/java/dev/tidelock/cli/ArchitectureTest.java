@@ -124,11 +124,13 @@ class ArchitectureTest {
                 .accessTargetWhere(describe("it is the time of day", access -> isOneOf(TIME_OF_DAY, access)))
                 .because("a wrong clock must not change the order of service, or choose between histories")
                 .check(PRODUCT);
-        assertThat(Stream.of(PRODUCT.get("dev.tidelock.engine.Host").getMethod("epochMillis", long.class),
-                        PRODUCT.get("dev.tidelock.engine.turn.Context").getMethod("epochMillis"))
-                .flatMap(method -> method.getAccessesToSelf().stream()))
+        assertThat(Stream.of(
+                                PRODUCT.get("dev.tidelock.engine.Host").getMethod("epochMillis", long.class),
+                                PRODUCT.get("dev.tidelock.engine.turn.Context").getMethod("epochMillis"))
+                        .flatMap(method -> method.getAccessesToSelf().stream()))
                 .as("who asks for the time of day, which only dates items for reports")
-                .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "." + access.getOrigin().getName())
+                .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "."
+                        + access.getOrigin().getName())
                 .containsOnly("Context.epochMillis", "AgeWatch.look", "BufferEnd.oldestAgeMillis");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
@@ -137,7 +139,6 @@ class ArchitectureTest {
                         "nanos",
                         "epochMillis",
                         "turnNanos",
-                        "patienceNanos",
                         "runAside",
                         "suspects",
                         "recovery",

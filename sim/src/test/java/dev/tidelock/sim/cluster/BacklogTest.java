@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Buffers whose middles are in chunks, on a disk that the tests hold up and break. */
 class BacklogTest {
     private static final String QUEUE = "(in, out) { fifo<100000>(in, x) sync(x, out) }";
-    private static final String RIVALS = "(in, rival, out) { fifo<100000>(in, x) sync(x, y) sync(rival, y) sync(y, out) }";
+    private static final String RIVALS =
+            "(in, rival, out) { fifo<100000>(in, x) sync(x, y) sync(rival, y) sync(y, out) }";
     private static final List<Value> ITEMS =
             IntStream.range(0, 5000).mapToObj(Service::item).toList();
 
@@ -185,7 +186,8 @@ class BacklogTest {
         disk.run(2000, () -> admin.limitMemory(disk.cluster.millis() % 50 < 25 ? 4000 : 1 << 30, 0));
 
         assertThat(out.taken).hasSizeGreaterThan(500).isEqualTo(ITEMS.subList(0, out.taken.size()));
-        assertThat(disk.cluster.count("aborted_rounds") + disk.cluster.count("voided_rounds")).isZero();
+        assertThat(disk.cluster.count("aborted_rounds") + disk.cluster.count("voided_rounds"))
+                .isZero();
     }
 
     @Test
