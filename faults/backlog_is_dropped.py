@@ -34,6 +34,7 @@ def case() -> Verdict:
             c.stop(server, "kill")
         c.up().check()
         command.result()
+        c.await_health()
         drop().check()
         if args.way == "force":
             c.deploy(name, SHORT)

@@ -16,7 +16,8 @@ LONGER = "(in, out) { fifo<2000000>(in, out) }"
 
 def case() -> Verdict:
     args = options(way=("move", "change", "split"), kills=0, megabytes=300, seed=1)
-    with Cluster(size=6, heap="256m") as c:
+    size = 6 if args.way == "move" else 9
+    with Cluster(size=size, heap="256m") as c:
         c.cli("balancer", "off").check()
         queue = LongQueue(c)
         old = set(c.fragment(queue.name)["copies"])
@@ -25,17 +26,21 @@ def case() -> Verdict:
         target = next(
             shard["leader"]
             for shard in shards
-            if shard["leader"] not in old and (site[shard["leader"]] == c.servers[0].site) == (args.way == "move")
+            if old.isdisjoint(shard["copies"])
+            and (site[shard["leader"]] == c.servers[0].site) == (args.way == "move")
         )
         if args.way != "move":
             # A new part goes to the emptiest shard of its site.
-            c.deploy("filler", "(in[1..9], out[1..9]) { for i = 1..9 { fifo1(in[i], out[i]) } }")
-            c.cli("move", "filler", "--to", next(other for other in old if site[other] == site[target])).check()
+            for other in (server for server in site if site[server] == site[target] and server != target):
+                c.deploy(other, "(in[1..9], out[1..9]) { for i = 1..9 { fifo1(in[i], out[i]) } }")
+                c.cli("move", other, "--to", other).check()
         if args.way == "split":
             rules = f"[{{nodes: in, site: {c.servers[0].site}}}, {{nodes: out, site: {site[target]}}}]"
             c.try_deploy(queue.name, LONGER, "--yes", rules=rules).check()
+            for server in c.servers[0].id, target:
+                c.cli("move", queue.name, "--to", server).check()
             queue.fill(10)
-            for server in set(site) - old:
+            for server in c.fragment(queue.name, "out")["copies"]:
                 c.stop(c.index(server), "kill")
         queue.fill(args.megabytes)
         c.up().check()
@@ -49,9 +54,9 @@ def case() -> Verdict:
         for _ in range(args.kills):
             command = background(travel)
             time.sleep(chance.uniform(0.8, 3))
-            for index in range(6):
+            for index in range(size):
                 c.fail("kill", index)
-            require(until(lambda: c.dead() == 6, 10), "a server outlived its kill")
+            require(until(lambda: c.dead() == size, 10), "a server outlived its kill")
             c.up().check()
             command.result()
         began = now()
@@ -59,7 +64,8 @@ def case() -> Verdict:
         # This waits for a copy that has outlasted the command.
         require(until(lambda: c.cli("move", queue.name, "--release").code == 0, 600), "the copy did not end")
         took = now() - began
-        require(not old & set(c.fragment(queue.name)["copies"]), "the two shards share a server")
+        c.await_health()
+        require(not old & set(c.fragment(queue.name)["copies"]), (old, c.fragment(queue.name)))
         require(queue.drain(1), "the first item is missing")
         for server in old:
             c.stop(c.index(server), "kill")

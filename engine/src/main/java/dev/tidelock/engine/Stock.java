@@ -13,10 +13,11 @@ import dev.tidelock.model.Value;
  * @param front for a buffer, its reader's number for the oldest item, which is negative if the deployment began with it; for a
  *     cell, a fingerprint of its content, which is 0 only if it is empty
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
+ * @param diskBytes what it has in chunks
  */
-public record Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure) {
+public record Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure, long diskBytes) {
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {
-        this(kind, name, items, bytes, front, false);
+        this(kind, name, items, bytes, front, false, 0);
     }
 
     /** The number that a buffer's next item gets. */
@@ -27,6 +28,6 @@ public record Stock(End.Kind kind, String name, long items, long bytes, long fro
     /** Of a writing half: those items that the reading half lacks. That has an item before this one lets it go. */
     public Stock beyond(Stock reader) {
         long left = Math.clamp(end() - reader.end(), 0, items);
-        return new Stock(kind, name, left, bytes, end() - left);
+        return new Stock(kind, name, left, bytes, end() - left, figure && left == items, diskBytes);
     }
 }

@@ -28,19 +28,17 @@ class BackupTest {
             Cli cli = cluster.cli();
             cli.ok("deploy", "examples/queue.treo");
             cli.ok("put", "queue/in", 7);
+            // An item that a change has handed on is not dated later, so the state stays as it is from here on.
+            cli.ok("deploy", "examples/queue.treo", "--patience", "2s", "--yes");
             cli.run("backup", folder, "--verify").exits(1);
             cli.run("restore", folder.resolve("absent")).exits(2);
             cli.ok("backup", folder);
-            // The state changes once by itself, when the item is dated.
-            assertThat(List.of(
-                            cli.ok("backup", folder, "--json").json(),
-                            cli.ok("backup", folder, "--json").json()))
-                    .anyMatch(saved -> saved.path("sentBytes").asLong(-1) == 0);
+            assertThat(cli.ok("backup", folder, "--json")
+                            .json()
+                            .path("sentBytes")
+                            .asLong())
+                    .isZero();
 
-            for (Path manifest :
-                    Iterables.concat(files("backup-000001"), files("backup-000002"), files("backup-000003"))) {
-                Files.delete(manifest);
-            }
             for (Path file : files("chunks")) {
                 Files.writeString(file, "damaged");
             }
@@ -50,7 +48,7 @@ class BackupTest {
 
             assertThat(cli.run("restore", folder).exits(1).err()).contains("without connectors");
             cli.ok("undeploy", "queue", "--force");
-            for (Path file : Iterables.concat(files("chunks"), files("backup-000004"))) {
+            for (Path file : Iterables.concat(files("chunks"), files("backup-000003"))) {
                 byte[] content = Files.readAllBytes(file);
                 Files.write(file, Arrays.copyOf(content, content.length - 1));
                 assertThat(cli.run("restore", folder).exits(1).err()).contains(file + " is damaged; nothing changed");

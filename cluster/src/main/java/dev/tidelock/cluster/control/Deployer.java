@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,8 @@ final class Deployer {
             Settings settings,
             String digest,
             Set<String> remoteSites,
-            Overrides overrides) {}
+            Overrides overrides,
+            List<Integer> preferredShards) {}
 
     private record Placed(Definition definition, Layout layout) {}
 
@@ -104,6 +106,13 @@ final class Deployer {
         }
         // Only rules can cut a region, and so give its other nodes a choice of sites.
         Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
+        List<Inheritance.Found> stocks = running == null ? null : glance(request, running.layout());
+        // A backlog is not copied merely to even out the shards.
+        List<Integer> withBacklogs = Stream.ofNullable(stocks)
+                .flatMap(List::stream)
+                .filter(found -> found.stock().diskBytes() > 0)
+                .map(Inheritance.Found::shard)
+                .toList();
         var recipe = new Recipe(
                 name,
                 request.connector(),
@@ -111,11 +120,12 @@ final class Deployer {
                 request.settings(),
                 digest,
                 remoteSites,
-                running == null ? Overrides.NONE : new Overrides(request.keep(), request.drop(), null));
+                running == null ? Overrides.NONE : new Overrides(request.keep(), request.drop(), null),
+                withBacklogs);
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
-            difference.addAll(difference(request, running.layout(), unsaved));
+            difference.addAll(difference(running.layout(), unsaved, stocks));
             if (!request.confirm()) {
                 return reply(request, unsaved.layout(), true, false, difference);
             }
@@ -272,7 +282,8 @@ final class Deployer {
                 definition.plan().settings(),
                 running.digest(),
                 geography.remoteSites(),
-                overrides);
+                overrides,
+                running.shards());
         writer.update(edit -> edit.put(new Deployment(
                 name,
                 Stage.FREEZING,
@@ -304,6 +315,7 @@ final class Deployer {
             throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.UNFINISHED);
         }
         Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
+        slots.prefer(recipe.preferredShards());
         Integer home = running == null ? null : slots.keep(running);
         boolean deadLetters =
                 running != null && running.buffers().stream().anyMatch(Layout.BufferPlace::holdsDeadLetters);
@@ -315,7 +327,8 @@ final class Deployer {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
         slots.makeUsed(plan, edit);
-        Definition definition = new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()));
+        Definition definition =
+                new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()), recipe.overrides());
         edit.put(edit.version(), definition);
         String keptAt = running == null || home == null ? null : running.keptAt();
         return new Placed(
@@ -324,21 +337,28 @@ final class Deployer {
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */
-    private List<String> difference(Deploy request, Layout running, Placed next) {
+    private @Nullable List<Inheritance.Found> glance(Deploy request, Layout running) {
+        try {
+            return rollouts.glance(request.name(), running);
+        } catch (ClusterException e) {
+            if (request.confirm() || e.kind() != ClusterException.Kind.REFUSED) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private List<String> difference(Layout running, Placed next, @Nullable List<Inheritance.Found> stocks) {
         Definition after = next.definition();
         Definition before = writer.definitionBefore(running, next.layout(), after);
         List<String> lines = new ArrayList<>(
                 before == null
                         ? List.of("the running connector's definition was lost when the catalog was recovered")
                         : Difference.between(before, after));
-        try {
-            lines.addAll(Difference.ofItems(
-                    new Inheritance(rollouts.glance(request.name(), running), running, before, after)));
-        } catch (ClusterException e) {
-            if (request.confirm() || e.kind() != ClusterException.Kind.REFUSED) {
-                throw e;
-            }
+        if (stocks == null) {
             lines.add("! what it holds is not known, since one of its shards does not answer");
+        } else {
+            lines.addAll(Difference.ofItems(new Inheritance(stocks, running, before, after)));
         }
         return lines;
     }

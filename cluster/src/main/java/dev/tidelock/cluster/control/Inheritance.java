@@ -76,7 +76,8 @@ public final class Inheritance {
                     stock.items() + rest.items(),
                     stock.bytes() + rest.bytes(),
                     stock.front(),
-                    stock.items() > 0 ? stock.figure() : rest.front() == writer.stock.front() && writer.stock.figure());
+                    stock.items() > 0 ? stock.figure() : rest.figure(),
+                    stock.diskBytes() + rest.diskBytes());
             return new Found(shard, whole, new Found(writer.shard, rest));
         }
 
@@ -91,7 +92,9 @@ public final class Inheritance {
                     stock.name(),
                     stock.items() - rest.items(),
                     stock.bytes() - rest.bytes(),
-                    stock.front());
+                    stock.front(),
+                    false,
+                    stock.diskBytes() - rest.diskBytes());
             return Stream.of(new Found(shard, crossed), uncrossed);
         }
 
@@ -115,6 +118,7 @@ public final class Inheritance {
     /** By new shard and old, as if no value were shared. */
     private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
 
+    private final Table<Integer, Integer, Long> diskBytes = TreeBasedTable.create();
     private final List<String> losses = new ArrayList<>();
     private final List<String> destinations = new ArrayList<>();
     private final List<String> restarts = new ArrayList<>();
@@ -182,6 +186,11 @@ public final class Inheritance {
                 .forEach((shard, sources) -> sources.forEach((source, sent) ->
                         needs.merge(shard, Math.min(sent, requireNonNull(used.get(source))), Long::sum)));
         return needs;
+    }
+
+    /** By new shard and old, the bytes of chunks that go from one to the other. */
+    Table<Integer, Integer, Long> diskBytes() {
+        return diskBytes;
     }
 
     /** In words, where the items in buffers and cells go. */
@@ -373,6 +382,7 @@ public final class Inheritance {
         Stock stock = from.stock();
         double share = stock.items() == 0 ? 1 : (double) move.count() / stock.items();
         bytes.row(shard).merge(from.shard(), (long) (share * stock.bytes()), Long::sum);
+        diskBytes.row(shard).merge(from.shard(), (long) (share * stock.diskBytes()), Long::sum);
         moves.computeIfAbsent(
                         shard,
                         _ -> new TreeMap<>(Comparator.comparingInt(Leg::number).thenComparingInt(Leg::source)))

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.collect.ImmutableTable;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -16,6 +17,7 @@ import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -201,8 +203,15 @@ final class Moves {
         try {
             List<Space> spaces = calls.all(
                     shards, shard -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), LOOK_PATIENCE));
-            shortages = rollouts.room.reserve(
-                    deployment.name(), id, Map.of(to, spaces.getFirst().usedBytes()));
+            long diskBytes =
+                    leaders.call(from, Exports.COUNT, new Queries.PartOf(from, id), LOOK_PATIENCE).all().stream()
+                            .mapToLong(Stock::diskBytes)
+                            .sum();
+            shortages = DiskRoom.shortages(writer.committed(), calls, ImmutableTable.of(to, from, diskBytes));
+            if (shortages.isEmpty()) {
+                shortages = rollouts.room.reserve(
+                        deployment.name(), id, Map.of(to, spaces.getFirst().usedBytes()));
+            }
         } catch (ClusterException e) {
             throw Waiting.stopping() ? e : Rollout.cannotMove(deployment.name(), e);
         }

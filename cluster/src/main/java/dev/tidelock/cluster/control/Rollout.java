@@ -520,6 +520,11 @@ final class Rollout {
     }
 
     private void requireRoom(Inheritance inheritance, Layout before) {
+        List<String> fullDisks = DiskRoom.shortages(writer.committed(), calls, inheritance.diskBytes());
+        if (!fullDisks.isEmpty()) {
+            throw refuse(
+                    "the change to " + name + " would fill a disk", fullDisks, "make room, or take some items first");
+        }
         Map<Integer, Long> needs =
                 inheritance.needs(shard -> room.space(shard, before.id()).usedBytes());
         List<String> shortages = room.reserve(name, before.id(), needs);

@@ -14,6 +14,7 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.ShardSlot;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,15 +59,20 @@ final class Slots {
         if (server == null) {
             return null;
         }
-        offered.replaceAll(slot -> running.part(slot.id()) == null
-                ? slot
-                : new ShardSlot(slot.id(), slot.site(), slot.machine(), slot.siteDurable(), -1, slot.remote()));
+        prefer(running.shards());
         return Mobility.shardsOf(catalog, server).stream()
                 .filter(shard -> !shard.siteDurable())
                 .map(Shard::id)
                 .filter(id -> offered.stream().anyMatch(slot -> slot.id() == id))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Has these shards chosen wherever the rules allow them. */
+    void prefer(Collection<Integer> shards) {
+        offered.replaceAll(slot -> shards.contains(slot.id())
+                ? new ShardSlot(slot.id(), slot.site(), slot.machine(), slot.siteDurable(), -1, slot.remote())
+                : slot);
     }
 
     void makeUsed(Plan plan, Edit edit) {

@@ -156,7 +156,8 @@ public final class Bequest {
                 count,
                 count << 20,
                 front,
-                count > 0 && Value.json(items.getFirst()).isFigure());
+                count > 0 && Value.json(items.getFirst()).isFigure(),
+                0);
     }
 
     private static List<End> ends(Part part) {

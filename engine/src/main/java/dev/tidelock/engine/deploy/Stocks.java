@@ -10,6 +10,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.KeyedStore;
+import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
@@ -54,7 +55,11 @@ public final class Stocks {
                         stored.undelivered(),
                         heapBytes(stored),
                         front(stored),
-                        isFigure(stored)));
+                        isFigure(stored),
+                        stored.items().diskBytes()
+                                + stored.ledgers().stream()
+                                        .mapToLong(Ledger::diskBytes)
+                                        .sum()));
             }
         }
         if (part.stage() != Stage.DISCARDED) {
@@ -68,7 +73,14 @@ public final class Stocks {
 
     /** Its items leave in no fixed order, so all count as ones that the deployment may have begun with. */
     private static Stock count(KeyedStore keyed) {
-        return new Stock(End.Kind.POP, keyed.buffer.name(), keyed.held(), keyed.heapBytes(), -keyed.held());
+        return new Stock(
+                End.Kind.POP,
+                keyed.buffer.name(),
+                keyed.held(),
+                keyed.heapBytes(),
+                -keyed.held(),
+                false,
+                keyed.sum(Items::diskBytes));
     }
 
     /** All that the part holds now, its unfinished rounds included, for the same part on another shard. */
