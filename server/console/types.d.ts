@@ -34,7 +34,17 @@ interface ConnectorStatus {
   ports: { name: string; operation: string }[];
   fragments: { server: string | null; copies: string[] }[];
   buffers: { name: string; fill: number | null; capacity: number; fullness: number | null }[];
+  backlogs: Backlog[];
   problems: string[];
+}
+
+interface Backlog {
+  buffer: string;
+  items: number;
+  bytes: number;
+  oldestMs: number;
+  growthPerSecond: number | null;
+  limit: "places" | "memory" | "max-bytes" | "disk" | null;
 }
 
 interface Top {

@@ -114,6 +114,22 @@ describe("what the console says", { timeout: 600_000 }, () => {
     });
   });
 
+  it("shows a backlog's bytes, age and trend, and the limit that it has met", async () => {
+    await cluster.deploy("fan", "import reo.fifo; fan(in, a, b) { fifo<100000>(in, a) fifo<100>(in, b) }");
+    let seq = 0;
+    const put = () => cluster.post("put", { port: "fan/in", client: "w", seq: ++seq, value: "x".repeat(1022) });
+    await visit(browser, cluster.url, async (page) => {
+      const growing = page.locator(".backlog", { hasText: /fan: in → a.* KiB · oldest \d+s · grows [\d.]+\/s$/ });
+      while (seq < 100 && !(await growing.isVisible())) await Promise.all([put(), page.waitForTimeout(200)]);
+      assert.ok(seq < 100, "it was never seen to grow");
+      while (seq < 100) await put();
+      const hasText = /in → b100 items · 100.0 KiB · oldest .*Writers wait: all its places are taken/;
+      await page.locator(".backlog", { hasText }).getByRole("link").click();
+      await page.locator("aside .backlog", { hasText }).waitFor();
+      await page.getByText("100 items, oldest first").waitFor();
+    });
+  });
+
   it("ranks a connector that is only being read by its takes", async () => {
     const treo = "import reo.variable; read(in, out) { variable(in, out) }";
     await Promise.all([cluster.deploy("read", treo), deployQueue("written")]);

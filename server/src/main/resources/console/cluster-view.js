@@ -1,4 +1,5 @@
 import { addressOf } from "./address.js";
+import { backlogCard } from "./backlogs.js";
 import { byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 import { LoadView } from "./load-view.js";
 import { isCutOff } from "./outage.js";
@@ -43,6 +44,7 @@ export function clusterView() {
         totals(status, old),
         ...problems(status),
         ...(isCutOff(status) ? [] : failures(status)),
+        ...(old ? [] : backlogCard(status.connectors, true)),
       ]);
       load.element.hidden = old;
       show(rest, [make("h2", "", "Servers"), sites(status, old), make("h2", "", "Shards"), shards(status, old)]);

@@ -106,8 +106,8 @@ export class ConnectorView {
     }
     this.facts.textContent = facts(description, activity);
     this.showLegend(description);
-    const buffers = this.status.connectors.find((connector) => connector.name === this.name)?.buffers ?? [];
-    this.panel.update(description, activity, buffers, this.colourOf);
+    const deployed = this.status.connectors.find((connector) => connector.name === this.name);
+    this.panel.update(description, activity, deployed, this.colourOf);
     this.draw();
   }
 

@@ -1,6 +1,7 @@
 import { endKey, isFurtherEnd } from "./activity.js";
 import { addressOf } from "./address.js";
 import { poll } from "./api.js";
+import { backlogCard } from "./backlogs.js";
 import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
 import { bar, button, byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 
@@ -13,6 +14,7 @@ export class Panel {
   selection;
   selecting = new AbortController();
   detail = make("section", "card detail");
+  backlogs = make("div", "optional");
   ports = make("section", "card ports");
   buffers = make("section", "card buffers");
   search = make("input");
@@ -31,7 +33,7 @@ export class Panel {
     Object.assign(this.search, { type: "search", placeholder: hint, ariaLabel: hint });
     this.search.addEventListener("input", () => this.render());
     this.invite();
-    this.element = make("aside", "", this.detail, this.search, this.ports, this.buffers);
+    this.element = make("aside", "", this.detail, this.backlogs, this.search, this.ports, this.buffers);
   }
 
   invite() {
@@ -45,10 +47,11 @@ export class Panel {
   /**
    * @param {Description} description
    * @param {Activity} activity
-   * @param {ConnectorStatus["buffers"]} deployed all its buffers, whether or not their shards answered
+   * @param {ConnectorStatus | undefined} deployed has all its buffers, whether or not their shards answered
    * @param {Scene["colourOf"]} colourOf
    */
   update(description, activity, deployed, colourOf) {
+    show(this.backlogs, backlogCard(deployed && description.ends.length > 0 ? [deployed] : [], false));
     const servers = new Map(
       description.connector.ports.map((port) => [port.name, description.nodes[port.node].server]),
     );
@@ -61,7 +64,7 @@ export class Panel {
     const listed = [
       ...ends,
       ...description.connector.ports.flatMap((port) => ifSilent(port.operation.toLowerCase(), port.name, 0)),
-      ...deployed.flatMap((buffer) => ifSilent("pop", buffer.name, buffer.capacity)),
+      ...(deployed?.buffers ?? []).flatMap((buffer) => ifSilent("pop", buffer.name, buffer.capacity)),
     ].sort((left, right) => byName(left.name, right.name));
     const ports = ["put", "take"].flatMap((kind) => listed.filter((end) => end.kind === kind));
     const buffers = withDeadLettersAsOne(listed.filter((end) => end.kind === "pop")).sort(

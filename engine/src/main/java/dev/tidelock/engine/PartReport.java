@@ -35,6 +35,7 @@ public record PartReport(
      * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may
      * @param storageLimit of a buffer, if it has met one
+     * @param delay at the end by which a buffer's items leave the shard, if they are a backlog
      * @param nextItem for a half of a split buffer, the number of the next item that it will store; both count alike
      * @param clients of a port
      * @param closedToNewClients why a port turns new clients away; null if it does not
@@ -54,10 +55,19 @@ public record PartReport(
             double fullness,
             boolean overLimit,
             @Nullable StorageLimit storageLimit,
+            @Nullable Delay delay,
             @Nullable Long nextItem,
             List<ClientReport> clients,
             @Nullable String closedToNewClients,
             @Nullable String contents) {}
+
+    /**
+     * How a backlog stands.
+     *
+     * @param growthPerSecond in items; null until it has been measured
+     * @param heldBack whether its writers wait for something other than places
+     */
+    public record Delay(long oldestMillis, @Nullable Double growthPerSecond, boolean heldBack) {}
 
     /**
      * Outcomes are kept for {@code done < seq < nextSeq}.

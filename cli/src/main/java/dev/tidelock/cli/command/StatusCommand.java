@@ -1,6 +1,7 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Status.ConnectorStatus;
 import dev.tidelock.cluster.api.Status.ShardStatus;
@@ -76,6 +77,14 @@ final class StatusCommand implements Callable<Integer> {
     private void print(Status.Reply status) {
         Output.line(headline(status));
         problems(status).forEach(problem -> Output.line("  " + problem));
+        long full = status.connectors().stream()
+                .flatMap(each -> each.backlogs().stream())
+                .filter(backlog -> backlog.limit() == BufferBacklog.Limit.PLACES)
+                .count();
+        if (full > 0) {
+            Output.line("  No place is left in " + Output.count(full, "buffer")
+                    + ", so writers wait: see the backlogs below.");
+        }
         Output.table("SERVER,SITE,MACHINE,ADDRESS,HTTP,VERSION,STATE", status.servers(), server -> new Object[] {
             server.id(),
             server.site(),
@@ -98,6 +107,9 @@ final class StatusCommand implements Callable<Integer> {
         if (connector != null) {
             status.connectors().forEach(StatusCommand::printParts);
         }
+        var backlogs = new BacklogTable();
+        status.connectors().forEach(each -> backlogs.add(each.name(), each.backlogs()));
+        backlogs.print(connector == null ? BacklogTable.USUAL_ROWS : Integer.MAX_VALUE);
     }
 
     private static Object[] summary(ConnectorStatus connector) {

@@ -97,6 +97,9 @@ final class TopCommand implements Runnable {
                     whole(connector.deadLetters()),
                     Output.some(connector.servers(), SERVERS_SHOWN) + (connector.complete() ? "" : " (incomplete)")
                 });
+        var backlogs = new BacklogTable();
+        top.connectors().forEach(connector -> backlogs.add(connector.name(), connector.backlogs()));
+        backlogs.print(rows);
         Output.table(
                 "SERVER,SITE,STEPS/S,CPU,LOAD,SPEED,BUFFERED,BYTES",
                 ranked(top.servers(), Top.greatestFirst(Top.ServerLoad::bufferedBytes)),

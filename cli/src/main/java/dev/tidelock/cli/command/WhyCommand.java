@@ -23,7 +23,12 @@ final class WhyCommand implements Runnable {
     public void run() {
         Why.Reply reply = cluster.call("why", new Why(port), Why.Reply.class);
         Output.noteIfUnconfirmed(reply.unconfirmed());
-        output.report(reply, () -> Output.line(inWords(reply)));
+        output.report(reply, () -> {
+            Output.line(inWords(reply));
+            var backlogs = new BacklogTable();
+            backlogs.add(port.substring(0, port.indexOf('/')), reply.backlogs());
+            backlogs.print(BacklogTable.USUAL_ROWS);
+        });
     }
 
     static String inWords(Why.Reply reply) {

@@ -249,7 +249,7 @@ public final class AdminDesk implements ClusterAdmin {
         Catalog catalog = look.catalog();
         Deployment deployment = catalog.requireDeployed(port.substring(0, slash));
         Inquiry inquiry = new Inquiry(catalog, deployment, calls, leaderCalls, leaders);
-        return new Why.Reply(port, inquiry.causes(port.substring(slash + 1)), look.unconfirmed());
+        return inquiry.answer(port.substring(slash + 1), look.unconfirmed());
     }
 
     @Override

@@ -1,12 +1,11 @@
 package dev.tidelock.cluster.admin;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -51,7 +50,6 @@ final class Census {
     private final Map<String, String> faults = new TreeMap<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
-    private final SetMultimap<Long, String> heldBuffers = LinkedHashMultimap.create();
     private final List<Enrolment> members;
 
     Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
@@ -62,12 +60,7 @@ final class Census {
             survey.copies()
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
-            for (Queries.Fill fill : survey.fills()) {
-                fills.add(fill);
-                if (fill.storageLimit() != null) {
-                    heldBuffers.put(fill.deployment(), Problems.heldBack(fill.buffer(), fill.storageLimit()));
-                }
-            }
+            survey.fills().forEach(fills::add);
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
@@ -298,8 +291,9 @@ final class Census {
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(
                         buffer.name(), fills.of(layout, buffer), buffer.capacity(), fills.fullness(layout, buffer)));
+        List<BufferBacklog> backlogs = fills.backlogs(layout);
         Stream<String> problems = Streams.concat(
-                heldBuffers.get(layout.id()).stream(),
+                backlogs.stream().flatMap(backlog -> Problems.heldBack(deployment, backlog).stream()),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
                 Problems.outsideSite(catalog, deployment));
@@ -309,6 +303,7 @@ final class Census {
                 ports,
                 fragments.toList(),
                 buffers.toList(),
+                backlogs,
                 Subject.connector(deployment.name()).versionIn(catalog),
                 problems.toList());
     }

@@ -1,8 +1,11 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.BufferBacklogs;
 import dev.tidelock.cluster.shard.Queries.Fill;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,19 @@ final class Fills {
         sides.put(new Side(fill.deployment(), fill.buffer(), fill.writing()), fill);
     }
 
+    List<BufferBacklog> backlogs(Layout layout) {
+        return BufferBacklogs.of(
+                layout,
+                layout.buffers().stream()
+                        .flatMap(buffer -> sidesOf(layout, buffer))
+                        .flatMap(side -> Stream.ofNullable(side.backlog())));
+    }
+
+    private Stream<Fill> sidesOf(Layout layout, Layout.BufferPlace buffer) {
+        return Stream.of(false, true)
+                .flatMap(writing -> Stream.ofNullable(sides.get(new Side(layout.id(), buffer.name(), writing))));
+    }
+
     /** From 0 to 1; null if its items are not known. */
     @Nullable
     Double fullness(Layout layout, Layout.BufferPlace buffer) {
@@ -24,8 +40,7 @@ final class Fills {
         if (items == null) {
             return null;
         }
-        return Stream.of(false, true)
-                .flatMap(writing -> Stream.ofNullable(sides.get(new Side(layout.id(), buffer.name(), writing))))
+        return sidesOf(layout, buffer)
                 .mapToDouble(Fill::fullness)
                 .reduce((double) items / buffer.capacity(), Math::max);
     }

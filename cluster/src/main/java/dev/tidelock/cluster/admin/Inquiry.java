@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -7,6 +8,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.shard.BufferBacklogs;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Queries;
@@ -52,7 +54,8 @@ final class Inquiry {
         this.leaders = leaders;
     }
 
-    List<Why.Cause> causes(String port) {
+    Why.Reply answer(String port, boolean unconfirmed) {
+        String address = deployment.name() + "/" + port;
         Layout.PortPlace at = layout.ports().get(port);
         if (at == null) {
             throw new ClusterException(
@@ -63,7 +66,11 @@ final class Inquiry {
         if (!runs && deployment.move() == null) {
             String text = "connector " + deployment.name() + " is "
                     + deployment.stage().word();
-            return List.of(new Why.Cause("structure", deployment.name(), null, text));
+            return new Why.Reply(
+                    address,
+                    List.of(new Why.Cause("structure", deployment.name(), null, text)),
+                    List.of(),
+                    unconfirmed);
         }
         EndAt start = new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port);
         Set<Explanation.Cause> causes = new LinkedHashSet<>();
@@ -81,13 +88,15 @@ final class Inquiry {
                     .filter(reached::add)
                     .forEach(open::add);
         }
-        List<Why.Cause> worded = new ArrayList<>(word(port, causes, reached));
+        Wording wording = wording(causes, reached);
+        List<Why.Cause> worded = new ArrayList<>(wording.of(port, causes));
         if (!open.isEmpty()) {
             String text =
                     "there may be more causes, behind buffer " + open.getFirst().name();
             worded.add(new Why.Cause("incomplete", open.getFirst().name(), null, text));
         }
-        return worded;
+        return new Why.Reply(
+                address, worded, BufferBacklogs.ofEnds(layout, wording.ends().all().stream()), unconfirmed);
     }
 
     /** Asks at the end's own shard, and then at each shard that sees more of its region. */
@@ -124,12 +133,15 @@ final class Inquiry {
     }
 
     /** A shard that sees an end through its offers knows that it is not ready, and only the end's own shard knows why. */
-    private List<Why.Cause> word(String port, Set<Explanation.Cause> causes, Set<EndAt> reached) {
+    private Wording wording(Set<Explanation.Cause> causes, Set<EndAt> reached) {
         Set<Integer> unreachable = causes.stream()
                 .filter(cause -> cause.kind() == Explanation.Kind.UNREACHABLE)
                 .map(Explanation.Cause::shard)
                 .collect(Collectors.toSet());
-        Set<Integer> owners = Stream.concat(
+        Set<Integer> owners = Streams.concat(
+                        layout.buffers().stream()
+                                .flatMap(buffer -> Stream.of(
+                                        buffer.writer().shard(), buffer.reader().shard())),
                         causes.stream().map(Explanation.Cause::shard),
                         reached.stream().map(end -> end.place().shard()))
                 .filter(shard -> !unreachable.contains(shard))
@@ -138,11 +150,10 @@ final class Inquiry {
                 .flatMap(shard -> catalog.copies(shard).stream())
                 .collect(Collectors.toSet());
         return new Wording(
-                        deployment,
-                        catalog,
-                        leaders,
-                        new EndCensus(layout, owners, calls, leaderCalls, ASK_PATIENCE),
-                        Census.take(catalog, calls, doubted, false))
-                .of(port, causes);
+                deployment,
+                catalog,
+                leaders,
+                new EndCensus(layout, owners, calls, leaderCalls, ASK_PATIENCE),
+                Census.take(catalog, calls, doubted, false));
     }
 }

@@ -1,10 +1,11 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.engine.StorageLimit;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What is wrong with a connector whose shards are healthy, in the words of {@code status} and {@code why}. */
@@ -15,12 +16,19 @@ final class Problems {
         return deployment.name() + "/" + port + " turns new clients away: " + cause;
     }
 
-    static String heldBack(String buffer, StorageLimit limit) {
-        return "buffer " + buffer + " holds its writers back, since "
-                + switch (limit) {
-                    case MAX_BYTES -> "the connector has reached its --max-bytes; take items, or deploy it with more";
-                    case DISK -> "a disk of its shard is nearly full; take items, `purge` it, or free disk space";
-                };
+    /** Running out of places is what the connector asks for, and so no problem. */
+    static Optional<String> heldBack(Deployment deployment, BufferBacklog backlog) {
+        String cause = switch (backlog.limit()) {
+            case MAX_BYTES -> "the connector has reached its --max-bytes; take items, or deploy it with more";
+            case DISK -> "a disk of its shard is nearly full; take items, `purge` it, or free disk space";
+            case MEMORY ->
+                "its shard is short of memory; if that lasts, check the disks, take items, or raise the heaps";
+            case PLACES -> null;
+            case null -> null;
+        };
+        return Optional.ofNullable(cause)
+                .map(text -> "buffer " + backlog.buffer() + " of " + deployment.name()
+                        + " holds its writers back, since " + text);
     }
 
     /** It goes by where the catalog has the copies, so a passing failover is none. */

@@ -2,9 +2,11 @@ package dev.tidelock.cluster.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.shard.BufferBacklogs;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport.ClientReport;
@@ -99,6 +101,12 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         return isOverLimit(ends.get(End.Kind.PUSH, buffer)) || isOverLimit(ends.get(End.Kind.POP, buffer));
     }
 
+    private boolean isAllOnItsWay(String buffer) {
+        EndReport reading = ends.get(End.Kind.POP, buffer);
+        Long fill = ends.fill(buffer);
+        return reading != null && reading.waiting() == 0 && fill != null && fill > 0;
+    }
+
     private static boolean isOverLimit(@Nullable EndReport end) {
         return end != null && end.overLimit();
     }
@@ -106,9 +114,9 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     private Why.Cause overLimit(String name, int shard) {
         Optional<String> stored = Stream.of(End.Kind.PUSH, End.Kind.POP)
                 .flatMap(kind -> Stream.ofNullable(ends.get(kind, name)))
-                .flatMap(end -> Stream.ofNullable(end.storageLimit()))
-                .findFirst()
-                .map(limit -> Problems.heldBack(name, limit));
+                .flatMap(end -> Stream.ofNullable(BufferBacklogs.side(end)))
+                .min(BufferBacklog.WORST_FIRST)
+                .flatMap(backlog -> Problems.heldBack(deployment, backlog));
         String text = deployment.layout().ports().containsKey(name)
                 ? "a client of " + place(name)
                         + " keeps as many bytes as it may, until it says done or its shard has room"
@@ -141,7 +149,10 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
             case BUFFER_EMPTY ->
                 saying.apply(contents(name)
                         .map(held -> "buffer " + name + " has nothing to give yet (" + held + ")")
-                        .orElse("buffer " + Buffer.nameAt(name) + " is empty"));
+                        .orElse("buffer " + Buffer.nameAt(name)
+                                + (isAllOnItsWay(name)
+                                        ? " has items, but none has reached its reader's shard"
+                                        : " is empty")));
             case BUFFER_UNREAD -> saying.apply("the next item of buffer " + name + " has yet to be read from the disk");
             case IN_DOUBT -> saying.apply(name + " is held by a step that has not been decided");
             case OVER_LIMIT -> overLimit(name, cause.shard());

@@ -60,6 +60,7 @@ public record Status(@Nullable String connector) {
             List<Port> ports,
             List<FragmentStatus> fragments,
             List<BufferStatus> buffers,
+            List<BufferBacklog> backlogs,
             String ifVersion,
             List<String> problems) {}
 

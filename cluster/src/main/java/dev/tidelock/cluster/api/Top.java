@@ -39,6 +39,7 @@ public record Top() {
             @Nullable Long bufferedBytes,
             @Nullable Long deadLetters,
             @Nullable Double fill,
+            List<BufferBacklog> backlogs,
             List<String> servers,
             boolean complete) {
         public @Nullable Double busierRate() {

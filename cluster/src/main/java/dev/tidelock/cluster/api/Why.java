@@ -8,8 +8,9 @@ public record Why(String port) {
     /** The one kind of cause that blocks nothing. */
     public static final String OUTSIDE_SITE = "outside-site";
 
-    /** The causes, nearest first; none if an operation at the port can complete. See {@link Status.Reply} for {@code unconfirmed}. */
-    public record Reply(String port, List<Cause> causes, boolean unconfirmed) {}
+    /** The causes, nearest first; none if an operation at the port can complete. The backlogs are all the connector's.
+     * See {@link Status.Reply} for {@code unconfirmed}. */
+    public record Reply(String port, List<Cause> causes, List<BufferBacklog> backlogs, boolean unconfirmed) {}
 
     /**
      * One thing that is missing.

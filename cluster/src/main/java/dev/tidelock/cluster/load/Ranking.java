@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.load.ServerLoad.PartLoad;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.shard.BufferBacklogs;
 import dev.tidelock.cluster.shard.BufferTotals;
 import java.time.Duration;
 import java.util.Comparator;
@@ -108,6 +109,7 @@ public final class Ranking {
                         .map(run -> run.part().buffers().fullness())
                         .max(Comparator.naturalOrder())
                         .orElse(null),
+                BufferBacklogs.of(layout, found.stream().flatMap(run -> run.part().buffers().backlogs().stream())),
                 found.stream().map(Run::server).distinct().toList(),
                 found.stream().filter(run -> run.part().traffic() != null).count()
                         == layout.parts().size());

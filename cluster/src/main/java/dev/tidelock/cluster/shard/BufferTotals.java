@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
@@ -13,7 +14,8 @@ import java.util.stream.Collectors;
  *
  * @param fullness of the fullest buffer, from 0 to 1
  */
-public record BufferTotals(long items, long bytes, long places, double fullness, long deadLetters) {
+public record BufferTotals(
+        long items, long bytes, long places, double fullness, long deadLetters, List<BufferBacklog> backlogs) {
     public static BufferTotals of(Layout layout, List<PartReport> parts) {
         Set<String> tokenBuffers = layout.buffers().stream()
                 .filter(Layout.BufferPlace::tokensOnly)
@@ -37,7 +39,8 @@ public record BufferTotals(long items, long bytes, long places, double fullness,
                 ends.stream()
                         .filter(end -> isRead(end) && holdsDeadLetters(end))
                         .mapToLong(PartReport.EndReport::waiting)
-                        .sum());
+                        .sum(),
+                BufferBacklogs.ofEnds(layout, ends.stream()));
     }
 
     private static boolean isRead(PartReport.EndReport end) {

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.Reading;
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.memory.MemoryPlan;
@@ -176,6 +177,7 @@ public final class Gauges {
                     false,
                     labels,
                     buffers.fullness()));
+            buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
             all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
             all.add(gauge(
                     "port_clients",
@@ -189,6 +191,35 @@ public final class Gauges {
                     sum(parts, End.Kind::port, end -> end.closedToNewClients() == null ? 0 : 1)));
             all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
         });
+    }
+
+    private static void addBacklog(List<Reading> all, String connector, BufferBacklog backlog) {
+        Map<String, String> labels = Map.of("connector", connector, "buffer", backlog.buffer());
+        all.add(gauge("backlog_items", "Items in a backlog here", labels, backlog.items()));
+        all.add(gauge("backlog_bytes", "Bytes of a backlog's items", labels, backlog.bytes()));
+        all.add(gauge(
+                "backlog_age_seconds",
+                "How long a backlog's oldest item has waited",
+                labels,
+                backlog.oldestMs() / 1000));
+        if (backlog.growthPerSecond() != null) {
+            all.add(new Reading(
+                    "backlog_growth",
+                    "Items that a backlog gains each second",
+                    false,
+                    labels,
+                    backlog.growthPerSecond()));
+        }
+        if (backlog.limit() != null) {
+            var named = Map.of(
+                    "connector",
+                    connector,
+                    "buffer",
+                    backlog.buffer(),
+                    "limit",
+                    backlog.limit().word());
+            all.add(gauge("backlog_limit", "1 for the limit that holds a backlog's writers back", named, 1));
+        }
     }
 
     private static long sum(

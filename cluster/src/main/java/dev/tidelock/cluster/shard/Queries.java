@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -8,7 +9,6 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Release;
 import dev.tidelock.model.Value;
@@ -90,7 +90,7 @@ public final class Queries {
             boolean writing,
             long items,
             double fullness,
-            @Nullable StorageLimit storageLimit,
+            @Nullable BufferBacklog backlog,
             @Nullable Long nextItem) {
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
@@ -102,7 +102,7 @@ public final class Queries {
                             end.kind() == End.Kind.PUSH,
                             end.waiting(),
                             end.fullness(),
-                            end.storageLimit(),
+                            BufferBacklogs.side(end),
                             end.nextItem()));
         }
     }

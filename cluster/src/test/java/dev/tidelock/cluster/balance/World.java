@@ -278,7 +278,7 @@ final class World {
                                 part.shard(),
                                 traffic(deployment, part, swing),
                                 clientSites.get(deployment.name()),
-                                new BufferTotals(0, backlogs.getOrDefault(deployment.name(), 0L), 0, 0, 0)));
+                                new BufferTotals(0, backlogs.getOrDefault(deployment.name(), 0L), 0, 0, 0, List.of())));
             }
         });
         Map<String, Set<Integer>> led = catalog.dataShards().stream()

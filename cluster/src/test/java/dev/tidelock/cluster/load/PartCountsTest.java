@@ -18,7 +18,7 @@ class PartCountsTest {
                         new Flow(End.Kind.PUT, puts, 1000 * puts, 1),
                         new Flow(End.Kind.TAKE, puts, 1000 * puts, 1),
                         new Flow(End.Kind.TAKE, puts / 10, 100 * puts, 2)),
-                new BufferTotals(0, 0, 0, 0, 0));
+                new BufferTotals(0, 0, 0, 0, 0, List.of()));
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.tidelock.engine.buffer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.Doubles;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
@@ -38,6 +40,8 @@ public final class BufferEnd extends OwnEnd {
     private static final int MOST_ITEMS_TRIED = 256;
 
     private static final BufferEnd[] NO_ENDS = {};
+    /** Items are a backlog once the first has waited so long. */
+    private static final long BACKLOG_MILLIS = 3000;
 
     public final Buffer buffer;
     final Lane lane;
@@ -70,6 +74,9 @@ public final class BufferEnd extends OwnEnd {
     /** Only at the end that is weighed, while some items have no date. */
     @Nullable
     AgeWatch ageWatch;
+
+    /** Null while it is empty. */
+    private @Nullable Growth growth;
 
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
@@ -282,7 +289,7 @@ public final class BufferEnd extends OwnEnd {
         }
         double places = (double) store.items().size() / buffer.capacity();
         double bytes = isOverLimit() ? 1 : (double) store.items().looseBytes() / Limits.BUFFER_BYTES;
-        return Math.min(1, Math.max(places, bytes));
+        return Math.min(1, Doubles.max(places, bytes, region.part.backlog.shareOf(store.items())));
     }
 
     /** How long the first item has been on this side of the buffer, or 0. It may be a second, or a tenth, too much. */
@@ -294,6 +301,31 @@ public final class BufferEnd extends OwnEnd {
         }
         AgeWatch watch = weight == null && twin != null ? twin.ageWatch : ageWatch;
         return watch == null || items.size() == 0 ? 0 : watch.ageMillis();
+    }
+
+    /** Null unless items leave the shard by this end, and it is held back, or has several places and is full or slow. */
+    public PartReport.@Nullable Delay delay() {
+        if (kind() == End.Kind.PUSH && !isSplit()) {
+            return null;
+        }
+        return delay(store.items().size(), oldestAgeMillis(), isHeldBack());
+    }
+
+    /** Whether its items, on this shard, are at a limit other than places. */
+    public boolean isHeldBack() {
+        return isOverLimit() || (twin != null && twin.isOverLimit());
+    }
+
+    /** As {@link #delay()}, for a buffer that has more than this end's queue. */
+    public PartReport.@Nullable Delay delay(long size, long oldestMillis, boolean heldBack) {
+        boolean queues = buffer.capacity() > 1 && size > 0;
+        if (!heldBack && !queues) {
+            growth = null;
+            return null;
+        }
+        growth = growth == null ? new Growth(region.context.nowNanos, size) : growth;
+        var delay = new PartReport.Delay(oldestMillis, growth.sample(region.context.nowNanos, size), heldBack);
+        return heldBack || size >= buffer.capacity() || delay.oldestMillis() >= BACKLOG_MILLIS ? delay : null;
     }
 
     /** To be called when items have come or gone. A whole buffer is weighed at its writing end. */

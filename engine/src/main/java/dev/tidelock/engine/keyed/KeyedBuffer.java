@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.engine.end.Lane;
@@ -119,6 +120,14 @@ public final class KeyedBuffer extends Region {
     /** From 0 to 1. It counts as full while its table has no memory. */
     public double fullness() {
         return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());
+    }
+
+    /** For its first output to report. Only items at its inputs and outputs have an age: the others wait by design. */
+    public PartReport.@Nullable Delay delay(BufferEnd firstOutput) {
+        return firstOutput.delay(
+                store.held(),
+                hiddenEnds.stream().mapToLong(BufferEnd::oldestAgeMillis).max().orElse(0),
+                table.isFull() || hiddenEnds.stream().anyMatch(BufferEnd::isHeldBack));
     }
 
     /** What it holds, such as "3 open, 1 waiting at late". Empty if nothing. */

@@ -63,6 +63,11 @@ public final class BacklogQuota {
         bytes += moreBytes;
     }
 
+    /** How much of its connector's limit that buffer takes, or 0 without one. */
+    public double shareOf(Items buffer) {
+        return isLimited() ? (double) buffer.bytes() / Math.max(1, maxBytes) : 0;
+    }
+
     /** Null if that buffer may grow. */
     public @Nullable StorageLimit limitOf(Items buffer) {
         if (bytes >= partBytes && buffer.bytes() > shortBytes) {

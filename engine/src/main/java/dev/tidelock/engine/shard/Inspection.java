@@ -114,6 +114,9 @@ final class Inspection {
                 fullness,
                 end.isOverLimit(),
                 end instanceof BufferEnd buffered ? buffered.storageLimit() : null,
+                end instanceof BufferEnd buffered && !end.store.isBehindFace()
+                        ? (keyed == null ? buffered.delay() : keyed.delay(buffered))
+                        : null,
                 nextItem,
                 clients,
                 end instanceof PortEnd port ? port.whyClosedToNewClients() : null,

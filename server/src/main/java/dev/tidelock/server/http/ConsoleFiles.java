@@ -13,6 +13,7 @@ final class ConsoleFiles {
             "/address.js",
             "/api.js",
             "/app.js",
+            "/backlogs.js",
             "/cluster-view.js",
             "/connector-view.js",
             "/console.css",

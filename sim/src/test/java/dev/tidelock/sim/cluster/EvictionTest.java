@@ -8,6 +8,7 @@ import static dev.tidelock.sim.cluster.Loads.text;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -173,6 +174,10 @@ class EvictionTest {
         Value item = text(100_000);
         shard.run(1000, () -> writers.getFirst().keepOpen(1, item));
         assertThat(writers.getFirst().completions()).isBetween(130, 220);
+        assertThat(shard.cluster.host(0).engine.admin().report().getFirst().ends())
+                .filteredOn(end -> end.delay() != null && end.delay().heldBack())
+                .extracting(PartReport.EndReport::name)
+                .containsExactly("in[1]->out[1]");
 
         shard.fill(writers.subList(1, 2), items(20, 1000));
         shard.drain(readers.subList(1, 2), 20);

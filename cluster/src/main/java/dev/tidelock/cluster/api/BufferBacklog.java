@@ -1,0 +1,40 @@
+package dev.tidelock.cluster.api;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A buffer whose items wait, or whose writers are held back. {@code status}, {@code top} and {@code why} list them alike.
+ *
+ * @param oldestMs how long its first item has been there
+ * @param growthPerSecond in items, over the last few seconds; null until its leader has measured that
+ * @param limit the one that holds its writers back, if any does
+ */
+public record BufferBacklog(
+        String buffer,
+        long items,
+        long bytes,
+        long oldestMs,
+        @Nullable Double growthPerSecond,
+        @Nullable Limit limit) {
+
+    /** Those at a limit come first, and then the largest. */
+    public static final Comparator<BufferBacklog> WORST_FIRST = Top.greatestFirst(BufferBacklog::limit)
+            .thenComparing(Top.greatestFirst(BufferBacklog::bytes))
+            .thenComparing(BufferBacklog::buffer);
+
+    /** What can hold a buffer's writers back. The later ones concern more than the buffer. */
+    public enum Limit {
+        PLACES,
+        MEMORY,
+        MAX_BYTES,
+        DISK;
+
+        @JsonValue
+        public String word() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+}
