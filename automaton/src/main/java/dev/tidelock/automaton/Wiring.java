@@ -1,5 +1,9 @@
 package dev.tidelock.automaton;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.BitSet;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Cut;
@@ -14,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Joins fragments at their cut wires, and erases every sync whose two nodes can be made one. */
+/** Joins fragments at their cut wires, erases every sync whose two nodes can be made one, and joins routers that feed each other. */
 final class Wiring {
     static final Object BORDER = new Object();
 
@@ -25,7 +29,11 @@ final class Wiring {
             Kind kind,
             int[] inputs,
             int[] outputs,
-            @Nullable Object behaviour) {}
+            @Nullable Object behaviour) {
+        boolean isRouter() {
+            return kind == Kind.ROUTER;
+        }
+    }
 
     private record Half(Cut cut, int node) {}
 
@@ -66,6 +74,7 @@ final class Wiring {
         }
         nodes = new MergedNodes(nodeNames.size());
         addWithoutSyncs(channels);
+        joinRouters();
     }
 
     /** The node that stands for this one. */
@@ -85,6 +94,37 @@ final class Wiring {
                 atoms.add(atom);
             }
         }
+    }
+
+    /** One router keeps all its outputs in order of age, whereas {@link Outlets} looks only so far along a chain. */
+    private void joinRouters() {
+        List<Atom> routers = atoms.stream().filter(Atom::isRouter).toList();
+        BitSet links = new BitSet();
+        routers.stream().flatMapToInt(router -> Arrays.stream(router.outputs())).filter(nodes::hasOneReaderAndOneWriter).map(this::merged).forEach(links::set);
+        Map<Integer, Atom> fed = new HashMap<>();
+        routers.stream().filter(router -> links.get(input(router))).forEach(router -> fed.put(input(router), router));
+        atoms.replaceAll(atom -> atom.isRouter() && !links.get(input(atom)) ? absorb(atom, fed) : atom);
+        atoms.removeIf(atom -> atom.isRouter() && links.get(input(atom)) && !fed.containsKey(input(atom)));
+    }
+
+    /** Takes the routers behind this one out of {@code fed}, which has them by their input. */
+    private Atom absorb(Atom router, Map<Integer, Atom> fed) {
+        IntList outputs = new IntList();
+        Deque<Integer> pending = new ArrayDeque<>(Ints.asList(router.outputs()));
+        while (!pending.isEmpty()) {
+            int node = pending.pop();
+            Atom next = fed.remove(merged(node));
+            if (next == null) {
+                outputs.add(node);
+            } else {
+                Ints.asList(next.outputs()).reversed().forEach(pending::push);
+            }
+        }
+        return new Atom(Kind.ROUTER, router.inputs(), outputs.toArray(), null);
+    }
+
+    private int input(Atom router) {
+        return merged(router.inputs()[0]);
     }
 
     private static Atom sync(int from, int to, boolean border) {

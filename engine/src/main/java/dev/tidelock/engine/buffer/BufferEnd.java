@@ -396,7 +396,7 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public void needRefused() {
         blockers().filter(other -> other.yielding == null).forEach(other -> {
-            other.yielding = region.context.timers.after(RETURN_NANOS, other::stopYielding);
+            other.startYielding();
             other.changed();
         });
     }
@@ -406,6 +406,16 @@ public final class BufferEnd extends OwnEnd {
         for (BufferEnd other : affected) {
             other.stopYielding();
         }
+    }
+
+    private void startYielding() {
+        yielding = region.context.timers.after(RETURN_NANOS, () -> {
+            if (reasons > 0 && region.part.isAlive()) {
+                startYielding();
+            } else {
+                stopYielding();
+            }
+        });
     }
 
     private void stopYielding() {

@@ -121,8 +121,15 @@ final class Survey {
         view.waits.ends().forEach(this::need);
         // A search from a source is short, whereas one from a gate looks at every source behind it.
         for (MirrorEnd end : borrower.sharedEnds()) {
-            if (end.kind().source() && isOpen(end.viewIndex, Want.WATCH_SIEVED)) {
-                keepReasons(end.viewIndex, Want.WATCH_SIEVED, limit);
+            int source = end.viewIndex;
+            if (!end.kind().source() || !isOpen(source, Want.WATCH_SIEVED)) {
+                continue;
+            }
+            if (isInOwnRound(source) && sieve(source, Want.WATCH_SIEVED) != null && isLacking(source, Want.WATCH_SIEVED)) {
+                // It has just had such a step, so a search would most likely find it again.
+                watches.put(source, Want.WATCH_SIEVED);
+            } else {
+                keepReasons(source, Want.WATCH_SIEVED, limit);
             }
         }
         if (view.scope.sharedEnds().anyMatch(end -> isOpen(end, Want.WATCH_SIEVED))) {

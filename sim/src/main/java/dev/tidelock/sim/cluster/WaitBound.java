@@ -55,13 +55,16 @@ final class WaitBound {
         states.removeIf(state -> state.fragments.size() == 1);
         if (groups.isEmpty()) {
             states.forEach(state -> groups.add(new Group(state)));
+            List<Group> coupled = groups.stream().filter(group -> group.mayAwaitBuffer).toList();
+            long sumNanos = coupled.stream().mapToLong(group -> group.boundNanos).sum();
+            coupled.forEach(group -> group.boundNanos = sumNanos);
         }
         for (int index = 0; index < states.size(); index++) {
             groups.get(index).check(states.get(index));
         }
     }
 
-    /** The two ends of such a buffer take turns, by fixed times. */
+    /** The two ends of such a buffer take turns, so the bounds of their regions add up. */
     private boolean isBufferThatMayBeAReason(End end) {
         List<Fragment> all = world.operator.plan().parts().stream()
                 .flatMap(part -> part.fragments().stream())
@@ -90,7 +93,7 @@ final class WaitBound {
         private final List<End> ends;
         private final Prospects prospects;
         private final RoundTrips roundTrips;
-        private final long boundNanos;
+        private long boundNanos;
         private final boolean mayAwaitBuffer;
         private final boolean hasPriority;
 
@@ -118,7 +121,7 @@ final class WaitBound {
         }
 
         void check(ProgressOracle.State state) {
-            if (mayAwaitBuffer) {
+            if (mayAwaitBuffer && isCutOff()) {
                 return;
             }
             long nowNanos = world.clock.nanos();

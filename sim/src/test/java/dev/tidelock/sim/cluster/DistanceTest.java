@@ -113,6 +113,24 @@ class DistanceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {600, 1400})
+    void aFarHighWriterNeedsOneTryAtAnyDistance(int roundTripMillis) {
+        Lockstep cluster = new Lockstep(
+                "(alarm, low, out) { fifo<10>(alarm, high) prioritymerger(high, low, merged) sync(merged, out) }",
+                "out=1 high=2 low=2 merged=2 alarm=0");
+        Runnable traffic = traffic(cluster, "low", "out");
+        Service alarm = cluster.open("alarm");
+        cluster.spread(roundTripMillis);
+
+        for (int count = 1; count <= 5; count++) {
+            cluster.run(4L * roundTripMillis + 130 * count, traffic);
+            alarm.put(item(1));
+            cluster.run(3L * roundTripMillis + 20, traffic);
+            assertThat(alarm.completions()).isEqualTo(count);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {20, 60, 150})
     void aLowInputFlowsWhileThePortThatCouldFeedTheHighOneIsBusy(int roundTripMillis) {
         Lockstep cluster = new Lockstep("""

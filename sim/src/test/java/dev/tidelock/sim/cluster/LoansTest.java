@@ -19,6 +19,11 @@ class LoansTest {
 
     private static final String FAR_ABOVE = "far=0 m=0 near=1 out=1 i=2 j=3";
 
+    /** Here the near writer's fragment lies between the root and the reader, and borrows the reader's port for good. */
+    private static final String IN_A_ROW = "far=0 m=0 near=1 n=1 out=2 i=3 j=4";
+
+    private static final String TWO_MERGERS = MERGER.replace("sync(near, out)", "sync(near, n) sync(n, out)").replace("sync(m, out)", "sync(m, n)");
+
     /** Each step needs two of the shared writers a, b and c, and one of its own. */
     private static final String RING = """
             (a, b, c, p, q, r) {
@@ -83,6 +88,36 @@ class LoansTest {
 
         reader.take();
         cluster.run(200);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void aHolderThatHasLostItsLoanPassesNoOlderWriter() {
+        Lockstep cluster = new Lockstep(TWO_MERGERS, IN_A_ROW);
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.spread(80);
+        cluster.run(200);
+
+        cluster.open("far").put(item(1));
+        cluster.run(50);
+        cluster.open("near").put(item(2));
+        cluster.run(1000);
+
+        assertThat(reader.taken).containsExactly(item(1));
+    }
+
+    @Test
+    void norDoesItsVerdictCount() {
+        Lockstep cluster = new Lockstep(TWO_MERGERS, IN_A_ROW);
+        Service reader = cluster.open("out");
+        cluster.spread(80);
+
+        cluster.open("far").put(item(1));
+        cluster.run(60);
+        reader.poll(0);
+        cluster.run(1000);
 
         assertThat(reader.taken).containsExactly(item(1));
     }

@@ -50,25 +50,25 @@ class OrderTest {
                 .containsExactly(item(0), item(1), item(2), item(3));
     }
 
-    @Test
-    void soAreThoseBehindAChainOfRouters() {
-        assertThat(servedAlongChain(30)).containsExactly(item(0), item(1), item(2), item(3));
+    @ParameterizedTest
+    @ValueSource(ints = {30, 40, 3000})
+    void soAreThoseBehindAChainOfRouters(int routers) {
+        assertThat(servedAlongChain(routers, "sync")).containsExactly(item(0), item(1), item(2), item(3));
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void evenIfTheChainIsLong() {
-        List<Value> served = servedAlongChain(40);
-
+    void evenWithFiltersBetweenThem() {
+        List<Value> served = servedAlongChain(40, "filter<\"value >= 0\">");
         assertThatThrownBy(() -> assertThat(served).containsExactly(item(0), item(1), item(2), item(3)))
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static List<Value> servedAlongChain(int routers) {
+    private static List<Value> servedAlongChain(int routers, String between) {
         Lockstep cluster = new Lockstep("""
                 (in, near, x[1..%1$d]) {
-                  xrouter(in, near, r[1]) { xrouter(r[i], x[i], r[i+1]) | i : <1..%2$d> } sync(r[%1$d], x[%1$d])
-                }""".formatted(routers, routers - 1), "");
+                  xrouter(in, near, r[1]) { xrouter(r[i], x[i], s[i]) %3$s(s[i], r[i+1]) | i : <1..%2$d> } sync(r[%1$d], x[%1$d])
+                }""".formatted(routers, routers - 1, between), "");
         return servedByAge(cluster, "x[" + routers + "]", "x[" + (routers - 1) + "]", "near", "x[1]");
     }
 
