@@ -40,6 +40,7 @@ final class Attempts {
     private boolean outdated;
     private boolean exhausted;
     private boolean awaitsSearch;
+    private boolean awaitsTurn;
     private boolean hasFired;
     private boolean lastWasOwn;
     private boolean hasFiredOwn;
@@ -94,6 +95,7 @@ final class Attempts {
         if (outdated && (hasFired || !awaitsSearch)) {
             outdated = false;
             hasFired = false;
+            awaitsTurn = false;
             withheld.or(left);
             withheld.stream().forEach(view::wake);
             withheld.clear();
@@ -134,7 +136,9 @@ final class Attempts {
             leave(step);
             return false;
         }
-        int[] taken = IntStream.concat(
+        int[] outOfTurn = view.waits.rotation.outOfTurn(step).toArray();
+        awaitsTurn |= outOfTurn.length > 0;
+        int[] taken = outOfTurn.length > 0 ? outOfTurn : IntStream.concat(
                         uses(step).filter(end -> isOwed(end) || view.waits.keepsFrom(step, end)),
                         ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
                 .toArray();
@@ -148,6 +152,7 @@ final class Attempts {
             return false;
         }
         ends(step).filter(end -> !found.get(end)).forEach(attempted::clear);
+        outdated |= awaitsTurn;
         hasFiredOwn |= lastWasOwn;
         hasFired = true;
         return true;

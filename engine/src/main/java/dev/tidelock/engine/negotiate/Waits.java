@@ -82,12 +82,12 @@ final class Waits {
                     || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE)
                     || ends.stream().allMatch(Waits.this::isAtHand)) {
                 if (hasDelayedStep) {
-                    helped.add(lane.end);
+                    helped.put(lane.end, ends);
                 }
                 end();
             } else if (!keeps
                     && (view.end(rarest).hasSupply()
-                            || view.end(rarest).usage.pauseNanos(context.ticket()) < roundTripsNanos())) {
+                            || view.end(rarest).usage.pauseNanos(context.ticket()) < roundTripsNanos(ends))) {
                 context.count(Counter.WAITS);
                 keeps = true;
                 timer.cancel();
@@ -101,17 +101,7 @@ final class Waits {
                     .mapToLong(end -> view.end(end).usage.pauseNanos(context.ticket()))
                     .max()
                     .orElse(0);
-            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), patienceNanos) + roundTripsNanos();
-        }
-
-        private long roundTripsNanos() {
-            return VOTES_IN_A_WAIT
-                    * ends.stream()
-                            .map(end -> view.end(end).piece)
-                            .filter(piece -> !piece.isOwn())
-                            .mapToLong(piece -> piece.votes.lateNanos())
-                            .max()
-                            .orElse(0);
+            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), patienceNanos) + roundTripsNanos(ends);
         }
 
         private void giveUp() {
@@ -124,14 +114,14 @@ final class Waits {
             ends.forEach(waits::remove);
             long nowTicket = context.ticket();
             pauses.put(lane.end, new Pause(nowTicket, nowTicket + (keeps ? age(lane) : 0)));
-            view.attempts.reconsider();
-            region.schedule();
+            planAfresh();
         }
     }
 
     /** When the last wait for a request was over, and when the next may begin. */
     private record Pause(long fromTicket, long untilTicket) {}
 
+    final Rotation rotation;
     private final Region region;
     private final Context context;
     private final View view;
@@ -148,7 +138,7 @@ final class Waits {
     private final Map<Integer, Long> expected = new HashMap<>(0);
 
     /** The ends at which the last wait was needed and was not in vain. They are examined before every pass, and others now and then. */
-    private final Set<LiveEnd> helped = new LinkedHashSet<>(0);
+    private final Map<LiveEnd, List<Integer>> helped = new LinkedHashMap<>(0);
 
     private int nextExamined;
 
@@ -156,6 +146,7 @@ final class Waits {
         this.region = region;
         this.context = region.context;
         this.view = view;
+        this.rotation = new Rotation(view, context, this::planAfresh);
         this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
                 region.part.store.part().settings().patienceMs());
         this.review = new Chore(work -> context.timers.after(patienceNanos / REVIEWS_IN_PATIENCE, work), this::review);
@@ -169,14 +160,14 @@ final class Waits {
     }
 
     boolean isIdle() {
-        return waits.isEmpty();
+        return waits.isEmpty() && rotation.isIdle();
     }
 
     /** Those that must be held here. */
     Stream<Integer> ends() {
-        return waits.entrySet().stream()
+        return Stream.concat(rotation.ends().boxed(), waits.entrySet().stream()
                 .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
-                .map(Map.Entry::getKey);
+                .map(Map.Entry::getKey));
     }
 
     /** Whether the step must leave that end to an older request. Within one fragment, a request that has timed out waits for none. */
@@ -224,7 +215,7 @@ final class Waits {
     /** To be called before steps are planned. */
     void beginPass() {
         if (!helped.isEmpty() && patienceNanos > 0) {
-            examine(helped.stream()
+            examine(helped.keySet().stream()
                     .map(LiveEnd::first)
                     .filter(Objects::nonNull)
                     .filter(this::isDue)
@@ -233,9 +224,27 @@ final class Waits {
         if (!waits.isEmpty()) {
             waits.values().stream().distinct().toList().forEach(Wait::proceed);
         }
+        if (!helped.isEmpty() || !rotation.isIdle()) {
+            rotation.beginPass(helped);
+        }
         if (applies && patienceNanos > 0) {
             review.schedule();
         }
+    }
+
+    long roundTripsNanos(List<Integer> ends) {
+        return VOTES_IN_A_WAIT
+                * ends.stream()
+                        .map(end -> view.end(end).piece)
+                        .filter(piece -> !piece.isOwn())
+                        .mapToLong(piece -> piece.votes.lateNanos())
+                        .max()
+                        .orElse(0);
+    }
+
+    private void planAfresh() {
+        view.attempts.reconsider();
+        region.schedule();
     }
 
     private boolean isAtHand(int index) {
@@ -284,7 +293,7 @@ final class Waits {
                 && (pause == null || pause.fromTicket < unservedSince(lane) || pause.untilTicket <= context.ticket());
     }
 
-    private static long unservedSince(Lane lane) {
+    static long unservedSince(Lane lane) {
         return Math.max(lane.since, lane.end.usage.lastTicket());
     }
 

@@ -1,5 +1,8 @@
 package dev.tidelock.sim.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +34,8 @@ class LoansTest {
               syncdrain(ar, p) syncdrain(bl, p) syncdrain(br, q) syncdrain(cl, q) syncdrain(cr, r) syncdrain(al, r)
             }""";
 
+    private static final List<String> WRITERS = List.of("p", "q", "r", "a", "b", "c");
+
     @ParameterizedTest
     @CsvSource({
         "1, 4, 10, 12",
@@ -44,22 +49,52 @@ class LoansTest {
     })
     void equalPartiesOfARingGetEqualTurns(int window, int firstMillis, int secondMillis, int thirdMillis) {
         for (List<Integer> shards : Collections2.permutations(List.of(0, 1, 2))) {
-            Lockstep cluster =
-                    new Lockstep(RING, "a=%1$d p=%1$d b=%2$d q=%2$d c=%3$d r=%3$d".formatted(shards.toArray()));
-            cluster.spread(shards.get(0), shards.get(1), firstMillis);
-            cluster.spread(shards.get(1), shards.get(2), secondMillis);
-            cluster.spread(shards.get(2), shards.get(0), thirdMillis);
-            List<Service> writers =
-                    Stream.of("p", "q", "r", "a", "b", "c").map(cluster::open).toList();
+            Lockstep cluster = ring(shards, firstMillis, secondMillis, thirdMillis);
+            List<Service> writers = WRITERS.stream().map(cluster::open).toList();
 
             cluster.run(2000 + 250L * thirdMillis, () -> writers.forEach(writer -> writer.keepOpen(window)));
 
-            List<Integer> turns =
-                    writers.stream().limit(3).map(Service::completions).toList();
-            assertThat((double) Collections.min(turns))
-                    .as("%s on %s", turns, shards)
-                    .isGreaterThan(Math.max(3, 0.7 * Collections.max(turns)));
+            assertEqual(writers.stream().limit(3).map(Service::completions).toList(), shards);
         }
+    }
+
+    /** Even delays keep all clients in step, which hides the gaps between waits. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void soDoTheyIfLogsAndClientsAreUneven(int clients) {
+        for (List<Integer> shards : Collections2.permutations(List.of(0, 1, 2))) {
+            Lockstep cluster = ring(shards, 2, 80, 80);
+            SplittableRandom random = new SplittableRandom(1);
+            List<List<Service>> writers = WRITERS.stream()
+                    .map(port -> IntStream.range(0, clients).mapToObj(client -> cluster.open(port, port + client)).toList())
+                    .toList();
+            Runnable traffic = () -> {
+                shards.forEach(shard -> cluster.host(shard).saveMillis = (shard.equals(shards.getLast()) ? 80 : 2) + random.nextInt(6));
+                writers.stream().flatMap(List::stream).filter(_ -> random.nextInt(4) == 0).forEach(writer -> writer.keepOpen(1));
+            };
+
+            cluster.run(5000, traffic);
+            List<Integer> before = writers.stream().map(LoansTest::completions).toList();
+            cluster.run(15_000, traffic);
+
+            assertEqual(IntStream.range(0, 3).mapToObj(step -> completions(writers.get(step)) - before.get(step)).toList(), shards);
+        }
+    }
+
+    private static Lockstep ring(List<Integer> shards, int... roundTripsMillis) {
+        Lockstep cluster = new Lockstep(RING, "a=%1$d p=%1$d b=%2$d q=%2$d c=%3$d r=%3$d".formatted(shards.toArray()));
+        IntStream.range(0, 3).forEach(site -> cluster.spread(shards.get(site), shards.get((site + 1) % 3), roundTripsMillis[site]));
+        return cluster;
+    }
+
+    private static int completions(List<Service> clients) {
+        return clients.stream().mapToInt(Service::completions).sum();
+    }
+
+    private static void assertEqual(List<Integer> turns, List<Integer> shards) {
+        assertThat((double) Collections.min(turns))
+                .as("%s on %s", turns, shards)
+                .isGreaterThan(Math.max(3, 0.7 * Collections.max(turns)));
     }
 
     @Test
