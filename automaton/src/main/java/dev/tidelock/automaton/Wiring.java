@@ -1,9 +1,5 @@
 package dev.tidelock.automaton;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.BitSet;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Cut;
@@ -11,8 +7,12 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.MergedNodes;
 import dev.tidelock.model.Primitive;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,11 @@ final class Wiring {
     private void joinRouters() {
         List<Atom> routers = atoms.stream().filter(Atom::isRouter).toList();
         BitSet links = new BitSet();
-        routers.stream().flatMapToInt(router -> Arrays.stream(router.outputs())).filter(nodes::hasOneReaderAndOneWriter).map(this::merged).forEach(links::set);
+        routers.stream()
+                .flatMapToInt(router -> Arrays.stream(router.outputs()))
+                .filter(nodes::hasOneReaderAndOneWriter)
+                .map(this::merged)
+                .forEach(links::set);
         Map<Integer, Atom> fed = new HashMap<>();
         routers.stream().filter(router -> links.get(input(router))).forEach(router -> fed.put(input(router), router));
         atoms.replaceAll(atom -> atom.isRouter() && !links.get(input(atom)) ? absorb(atom, fed) : atom);

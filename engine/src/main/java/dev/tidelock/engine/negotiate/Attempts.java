@@ -138,10 +138,12 @@ final class Attempts {
         }
         int[] outOfTurn = view.waits.rotation.outOfTurn(step).toArray();
         awaitsTurn |= outOfTurn.length > 0;
-        int[] taken = outOfTurn.length > 0 ? outOfTurn : IntStream.concat(
-                        uses(step).filter(end -> isOwed(end) || view.waits.keepsFrom(step, end)),
-                        ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
-                .toArray();
+        int[] taken = outOfTurn.length > 0
+                ? outOfTurn
+                : IntStream.concat(
+                                uses(step).filter(end -> isOwed(end) || view.waits.keepsFrom(step, end)),
+                                ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
+                        .toArray();
         if (taken.length > 0) {
             IntStream.of(taken).forEach(withheld::set);
             ask(step);

@@ -125,7 +125,9 @@ final class Survey {
             if (!end.kind().source() || !isOpen(source, Want.WATCH_SIEVED)) {
                 continue;
             }
-            if (isInOwnRound(source) && sieve(source, Want.WATCH_SIEVED) != null && isLacking(source, Want.WATCH_SIEVED)) {
+            if (isInOwnRound(source)
+                    && sieve(source, Want.WATCH_SIEVED) != null
+                    && isLacking(source, Want.WATCH_SIEVED)) {
                 // It has just had such a step, so a search would most likely find it again.
                 watches.put(source, Want.WATCH_SIEVED);
             } else {

@@ -17,12 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -165,9 +163,11 @@ final class Waits {
 
     /** Those that must be held here. */
     Stream<Integer> ends() {
-        return Stream.concat(rotation.ends().boxed(), waits.entrySet().stream()
-                .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
-                .map(Map.Entry::getKey));
+        return Stream.concat(
+                rotation.ends().boxed(),
+                waits.entrySet().stream()
+                        .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
+                        .map(Map.Entry::getKey));
     }
 
     /** Whether the step must leave that end to an older request. Within one fragment, a request that has timed out waits for none. */

@@ -26,7 +26,9 @@ final class ChunkDisk {
 
     ChunkIo connect(Consumer<Runnable> inputs) {
         long chunkBytes = random.nextBoolean() ? 1 : OVER_ONE_ITEM_BYTES;
-        long slowestNanos = (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
+        // The bound on waiting leaves out the disk's time.
+        long slowestNanos =
+                world.pace.steady() ? Clock.MILLISECOND : (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
         return new ChunkIo() {
             @Override
             public long chunkBytes() {
@@ -49,7 +51,7 @@ final class ChunkDisk {
             }
 
             private void answer(String call, Runnable succeeded, Runnable failed) {
-                boolean fails = random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
+                boolean fails = !world.pace.steady() && random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
                 if (fails) {
                     world.count("chunk's " + call + " fails");
                 }

@@ -55,8 +55,10 @@ final class WaitBound {
         states.removeIf(state -> state.fragments.size() == 1);
         if (groups.isEmpty()) {
             states.forEach(state -> groups.add(new Group(state)));
-            List<Group> coupled = groups.stream().filter(group -> group.mayAwaitBuffer).toList();
-            long sumNanos = coupled.stream().mapToLong(group -> group.boundNanos).sum();
+            List<Group> coupled =
+                    groups.stream().filter(group -> group.mayAwaitBuffer).toList();
+            long sumNanos =
+                    coupled.stream().mapToLong(group -> group.boundNanos).sum();
             coupled.forEach(group -> group.boundNanos = sumNanos);
         }
         for (int index = 0; index < states.size(); index++) {

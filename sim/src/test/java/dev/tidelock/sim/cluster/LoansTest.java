@@ -1,18 +1,18 @@
 package dev.tidelock.sim.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ends go to the fragment that needs them, and stay at home otherwise. */
 class LoansTest {
@@ -25,7 +25,8 @@ class LoansTest {
     /** Here the near writer's fragment lies between the root and the reader, and borrows the reader's port for good. */
     private static final String IN_A_ROW = "far=0 m=0 near=1 n=1 out=2 i=3 j=4";
 
-    private static final String TWO_MERGERS = MERGER.replace("sync(near, out)", "sync(near, n) sync(n, out)").replace("sync(m, out)", "sync(m, n)");
+    private static final String TWO_MERGERS =
+            MERGER.replace("sync(near, out)", "sync(near, n) sync(n, out)").replace("sync(m, out)", "sync(m, n)");
 
     /** Each step needs two of the shared writers a, b and c, and one of its own. */
     private static final String RING = """
@@ -66,24 +67,35 @@ class LoansTest {
             Lockstep cluster = ring(shards, 2, 80, 80);
             SplittableRandom random = new SplittableRandom(1);
             List<List<Service>> writers = WRITERS.stream()
-                    .map(port -> IntStream.range(0, clients).mapToObj(client -> cluster.open(port, port + client)).toList())
+                    .map(port -> IntStream.range(0, clients)
+                            .mapToObj(client -> cluster.open(port, port + client))
+                            .toList())
                     .toList();
             Runnable traffic = () -> {
-                shards.forEach(shard -> cluster.host(shard).saveMillis = (shard.equals(shards.getLast()) ? 80 : 2) + random.nextInt(6));
-                writers.stream().flatMap(List::stream).filter(_ -> random.nextInt(4) == 0).forEach(writer -> writer.keepOpen(1));
+                shards.forEach(shard ->
+                        cluster.host(shard).saveMillis = (shard.equals(shards.getLast()) ? 80 : 2) + random.nextInt(6));
+                writers.stream()
+                        .flatMap(List::stream)
+                        .filter(_ -> random.nextInt(4) == 0)
+                        .forEach(writer -> writer.keepOpen(1));
             };
 
             cluster.run(5000, traffic);
             List<Integer> before = writers.stream().map(LoansTest::completions).toList();
             cluster.run(15_000, traffic);
 
-            assertEqual(IntStream.range(0, 3).mapToObj(step -> completions(writers.get(step)) - before.get(step)).toList(), shards);
+            assertEqual(
+                    IntStream.range(0, 3)
+                            .mapToObj(step -> completions(writers.get(step)) - before.get(step))
+                            .toList(),
+                    shards);
         }
     }
 
     private static Lockstep ring(List<Integer> shards, int... roundTripsMillis) {
         Lockstep cluster = new Lockstep(RING, "a=%1$d p=%1$d b=%2$d q=%2$d c=%3$d r=%3$d".formatted(shards.toArray()));
-        IntStream.range(0, 3).forEach(site -> cluster.spread(shards.get(site), shards.get((site + 1) % 3), roundTripsMillis[site]));
+        IntStream.range(0, 3)
+                .forEach(site -> cluster.spread(shards.get(site), shards.get((site + 1) % 3), roundTripsMillis[site]));
         return cluster;
     }
 
