@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """In a saturated ring over three sites, the worst-served step gets at least 0.7 of the best one's turns.
 
-Each step needs two of the shared writers a, b and c, and one of its own. Every writer puts again as soon as it is answered.
-With `--patience 0` one step starves.
+Each step needs two of the shared writers a, b and c, and one of its own.
+Every writer puts again as soon as it is answered.
+With `--patience 0` the nearest step gets most.
 """
 
 from functools import partial

@@ -5,7 +5,7 @@ request had added a heuristic with timers of its own: claims, reservations, gath
 echoes. A dozen known issues remained, and a take with a timeout of 0 never read a `variable` on another shard.
 
 **Choice.** Each end has one holder, which alone plans on it and times its requests out. The tree is depth-first, so all who could want an end
-lie on one path, and "the higher wins" needs no shared clock. The patch's docs/architecture.md has the rules. Two other ways were weighed in a model of
+lie on one path, and "the higher wins" needs no shared clock. docs/architecture.md has the rules. Two other ways were weighed in a model of
 explicit steps, and not built. One decider for everything made near steps pay the root's distance, 164 ms against 2. Passing tokens by age cost
 23% of contested steps, and nobody asks for a request that is used before it is seen.
 
@@ -70,20 +70,109 @@ Patience costs the ring a quarter of its steps, and is what makes it fair. **Nea
 they get equal turns. They had 20 times as many. **A shared source costs a loan and a return for each item that goes up**, which took 1.3 to 2.5 times the
 processor time on a busy machine. Folds would end that.
 
+## Timers that became facts
+
+| Was | Tried | Now |
+|---|---|---|
+| A new leader waited 300 ms for a silent neighbour, 700 ms in all, and until 1.2 s after a failure that was under 3 s old. | No deadline at all was weighed. A neighbour that is asleep or not installed is heard and never offers, and at round trips of 240 ms two more of them break the 2 s. | It waits until each neighbour has answered or the detector suspects it. The one deadline is the promise's: 1.8 s, less three of its own commits. `introductions_delay_failover` takes 1.69 s. |
+| A share waited 400 ms for a whole buffer, so at round trips of 600 ms a high writer lost every try. | Giving up late rounds that rely on a buffer would break cycles too, but any slow fsync would then abort rounds. | It waits while the blocking round's coordinator is in reach. Cycles are ruled out by the regions' numbers, as in wait-die. |
+| Rounds left a buffer to its other end for 30 ms after eight in a row, and a timed request waited 200 ms for that. | Treating the buffer like any loan withheld a put from a free reader while a round was in doubt. | A step that lacks the buffer asks for it (`BlockedBuffers`). Others may pass it once. `WaitBound` now covers such regions. |
+
+Eighteen durations are left in both phases and in timeouts, of 37. None decides who plans on an end.
+
+| For | Durations |
+|---|---|
+| Policy | Patience, and the length of a burst in `Usage` |
+| Faults | A failover's deadline; four in `VoteTiming`; asking about and repeating a decision; narrowing a hold in doubt; the coordinator's watch |
+| Speed | A pledge's period, the spacing of rounds, and two for counting on a buffer's places |
+| Answers | The grace before `unknown`, and the wait for a busy region |
+| Whole buffers | How long one is kept for a share that was refused |
+
+**A wrong answer.** With buffers on disk, a take timed out although the next item was only being read. A lane's offer now says that it has `more`, and
+`Closings` supposes such an end ready. Only a request that has a step with it waits. The timed simulator also broke its bound in 5 of 2,000 seeds, with a disk that took 100 ms or failed.
+Two of those were rounds that waited 250 ms for a stalled reader's places. That wait keeps a full pipeline from being voided, so it stays, outside the bound.
+
+## Order
+
+- **Steps that lose.** A round with an absence has one instant, so its steps cannot be interleaved with another's. It is now a wave by itself, which later steps at its sink join.
+- **Chains of routers.** A longer walk in `Outlets` costs the square of the chain in time and memory. `Wiring` joins routers that feed each other, which passes with 3,000.
+  With a filter between each two, the limit of 30 remains. That needs a router's queue to stand for a sink in the one before it.
+
+## Equal turns
+
+With even delays the ring was fair at 2, 80 and 80 ms, which was luck: real servers gave 0.72 with one client a port, and 0.54 with eight. Random commit
+and client times in `Lockstep` showed the same. A wait begins only when its request has been passed, and only one holds an end, so the nearest step fired in every gap.
+`Rotation` lets an end that was helped claim its partners at once. The partners' own age must not count, since they are old only because they were kept.
+
+| Turns in `Lockstep` in 20 s, uneven delays, root at the first site | Waits alone | With claims |
+|---|---|---|
+| 2, 80, 80 ms, one client | 94, 39, 38 | 47, 39, 38 |
+| Eight clients | 576, 308, 287 | 472, 342, 319 |
+| 4, 10, 12 ms, eight clients | 2,823, 1,863, 1,861 | 2,397, 2,096, 1,912 |
+
+The near step has a head start until the far site is heard. After the first 5 s the worst of 72 cases is 0.76.
+
+| The last 15 s | Patience off | On |
+|---|---|---|
+| 2, 80, 80 ms, one client | 212, 21, 28 | 30, 29, 29 |
+| 4, 10, 12 ms, one client | 211, 119, 106 | 155, 154, 154 |
+
+So patience costs nothing where sites are about equally far, and two thirds of all steps where one step is much nearer.
+On real servers, `faults/ring_gives_equal_turns.py` now gives 0.97 with one client and with eight, and 0.79 with eight at 4, 10 and 12 ms. With `--patience 0` and one client it gives 0.20, and 0.54 at those nearer sites.
+
+## Speed
+
+One run each on four cores of a busy machine, in turn, with `benchmarks/local` and `--warmup 20s --duration 10s`. None is slower.
+
+| Workload | Before loans | With them |
+|---|---|---|
+| `funnel`, 6 servers: steps a second | 8,869 | 9,707 |
+| `handoff-cut` at 10,000, 6 servers at three sites: p50 and p99 in ms | 54, 110 | 51, 102 |
+| `corridor` at 5,000, 8 servers | 24, 51 | 21, 52 |
+
+**Near steps beside a busy far rival above them were not won back.** They make 320 a second, and the rival 185. Of each 162 ms, the far round holds the reader's port for half, and
+for the other half it is lent while the ask, the loan and the share travel. Two cures were weighed. If a share counted as the ask, far rounds would hold the port all the time. With the root at the
+reader, near steps make 15,993, but every far step then takes two round trips in place of one, also while the near writer is idle. A sink fold would free the second half.
+
+**Shared sources.** In a profile of `sieve` in `Lockstep`, loans were about a quarter of the time: the survey 12%, the lender 7% and admitting steps 4%.
+A source that has just had its step is now watched again without a search. That took the bytes allocated for a step from 16,600 to 14,500.
+
 ## What remains
 
-Each is a piece of its own.
+1. **A cut-off rival.** While it has a request for an end, it decides the lower steps there, and they are in doubt if it is cut off. Handing each back would cost two more round trips a turn,
+   and its own step would hold the same port. Promise 5 allows it.
+2. **A ring's long way.** Every spanning tree leaves out a wire of a ring, and a step across that wire is decided by a fragment above both ends. Shortcuts cover one wire. More would need several trees,
+   and then the fragments that want an end would no longer lie on one path.
+3. **The look.** A low put flows only if no high put comes during its round, so short gaps in a far high stream go unused.
+4. **Folds**, as follows. This is reasoned, and nothing of it is built.
 
-1. **Patience as a connector's setting.** The engine reads `Host.patienceNanos`, which is always 1 s. It needs a flag of `deploy`, and a field in the catalog and in `Part`.
-   Two buffers whose room takes 4 s to come back starve with 1 s, and do not with 5 s (`NearStepsTest`).
-2. **A new leader's timers.** `Introductions` still gives up after 300, 700 and 1,200 ms. After a slow election two promises conflict: to run again within 2 s, and to serve the oldest first.
-   At round trips of 260 ms, hearing a neighbour takes longer than an election of 1.6 s leaves. `OrderTest` asserts the first and skips the second. Choosing order would also need an answer from
-   neighbours that are asleep, not installed or not running.
-3. **Whole buffers.** A share waits 400 ms for rounds that rely on the other end. At round trips of 600 ms a high writer lost try after try, and at 9 ms a break of 30 ms broke the bound. `WaitBound` leaves such regions out.
-4. **Order among steps that lose.** `Precedence` still leaves out rounds with an absence. Order behind a chain of over 30 routers is the automaton's, in `Outlets`, and is also as it was.
-5. **A cut-off rival.** While it has a request for an end, it decides the lower steps there, and they are in doubt if it is cut off.
-6. **Asking with the share.** A far step at a shared end takes one round trip more than before, unless a watch or its last step has brought the end. A share could count as the ask.
-7. **Folds**, and with them the cost of shared sources.
-8. **The look.** As before, a low put flows only if no high put comes during its round, so short gaps in a far high stream go unused. A timed seed showed a low put that had timed out
-   being tried for over 12 round trips. Its tries are now counted, and only the look would serve it.
-9. **A million random connectors** against the reference. That takes about ten core-hours.
+## A design for folds
+
+A fold is an end that stands for many. Its parent needs no new code for planning: it gets a smaller sketch, and lanes as now.
+
+**Find them at the leader.** `Piece.sketch()` is the only way by which rules leave a fragment. Have it send a reduced `Fragment`, so that no stored format changes.
+A fold is a connected set of nodes with one cut wire, only ports that save no requests, and no `lossy`, priority, drain or rule. Give it the index `ends.size() + k`, and
+give the sketch a map from its own indexes to those, since `EndOffer.end`, `Need.end` and wishes name ends by index. The home's own `View` leaves folded nodes out. Fold
+only a fragment's own nodes at first: `delta`, `spray` and `sieve` need no more.
+
+| | Source fold: mergers, filters, transformers | Sink fold: replicators and routers |
+|---|---|---|
+| Is | A `LiveEnd` with one lane of staged items | A `LiveEnd` with one lane of places |
+| Filled by | An `Automaton` of the fold alone, whose cut is a sink that is always ready. Each step *stages* a put: its lane, index, value and age. It runs one offer's window ahead. | A count: the least at a replicator, the sum at a router, kept in a tree as ports report |
+| `Needs.meet` | Checks the index and fingerprint, and holds the staged put | Runs the fold's automaton with the item, and holds the takes that it picks |
+| A withdrawal | Unstages from that entry on, and offers the rest again. `MirrorLane.update` already drops from an index. | Lowers the count |
+
+Four places need care.
+
+1. **One need becomes many holds.** `Participant.holdLongestPrefix` must take a list. The log keeps real holds, so recovery does not change.
+2. **Early votes.** The coordinator saves copies from its own holds, and no longer knows the real ones. Begin with no early vote for a fold, which costs a commit. Then let the vote carry the
+   encoded holds, without values, for `EarlyVotes.saveCopies`. Quaymark's `gate` needs that before it may be folded.
+3. **Drops.** A put that a filter drops is never staged. It fires at home once its client's earlier put is settled, so a lane needs a staging cursor beside `cursor`, and a share that passes
+   such a put holds it too. A fold is then never shared, which ends `sieve`'s loans. An expression that fails refuses the put in the same way.
+4. **Timeouts and order.** One lane cannot say which entry is closing, and a filter above the cut would block all behind its head. So fold a source only if no expression beyond the wire reads its items,
+   which the compiler must mark on the `Cut`. For a closing request, offer the end as closing with a serial. The verdict "no step as of that serial" dismisses all that had expired by then. Send each
+   item's age, since `goToBack` would serve folds in turn and not by age.
+
+A sink fold's share names no take, so its home may use surplus takes while it is lent. Build that last: it is what near steps beside a far rival need.
+
+Check with `sim/seeds calm` and `timed`, which need no change, and with a test that the root's `View.size()` is the same for groups ten times as large.

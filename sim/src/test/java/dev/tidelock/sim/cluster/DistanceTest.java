@@ -123,7 +123,7 @@ class DistanceTest {
         cluster.spread(roundTripMillis);
 
         for (int count = 1; count <= 5; count++) {
-            cluster.run(4L * roundTripMillis + 130 * count, traffic);
+            cluster.run(4L * roundTripMillis + 130L * count, traffic);
             alarm.put(item(1));
             cluster.run(3L * roundTripMillis + 20, traffic);
             assertThat(alarm.completions()).isEqualTo(count);
