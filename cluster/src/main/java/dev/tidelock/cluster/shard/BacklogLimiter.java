@@ -76,11 +76,15 @@ public final class BacklogLimiter {
     void run() {
         try {
             while (!host.ended()) {
-                Waiting.sleep(round());
+                Waiting.sleep(isUsed() ? round() : SHARE_EVERY);
             }
         } catch (ClusterException _) {
             // The term has ended, or the server is stopping.
         }
+    }
+
+    private boolean isUsed() {
+        return copy.machine() instanceof ShardMachine data && data.used();
     }
 
     /** Returns the time until the next. */

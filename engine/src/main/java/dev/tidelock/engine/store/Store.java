@@ -132,7 +132,7 @@ public final class Store {
     public List<String> holdersOf(Predicate<Chunk> wanted) {
         Set<String> holders = new LinkedHashSet<>();
         parts().forEach(part -> part.ends()
-                .forEach(end -> end.items().forEachChunk(chunk -> {
+                .forEach(end -> end.forEachChunk(chunk -> {
                     if (wanted.test(chunk)) {
                         holders.add(part.part().connector() + " " + end.end().name());
                     }
