@@ -28,6 +28,11 @@ public interface ChunkIo {
         return 1 << 20;
     }
 
+    /** A long backlog's chunks, and what is read ahead of them, may be so many times larger. Each chunk's fsync delays the log's. */
+    default int chunkGrowth() {
+        return 1;
+    }
+
     /** So many bytes of heap at a buffer's front are not sealed, or are read ahead. It is positive, and may change at any time. */
     long headBytes();
 

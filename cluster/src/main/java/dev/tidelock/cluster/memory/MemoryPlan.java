@@ -29,6 +29,8 @@ public final class MemoryPlan {
     public static final MemoryPlan OF_PROCESS =
             new MemoryPlan(Runtime.getRuntime().maxMemory());
 
+    private static final long HEAD_BYTES = 4 << 20;
+
     private static final int SHARES = 32;
     private static final long WEIGH_EVERY_MILLIS = 200;
     private static final long IDLE_SERVER_BYTES = 24 << 20;
@@ -63,8 +65,9 @@ public final class MemoryPlan {
      * What one shard's leader may spend.
      *
      * @param headBytes see {@link dev.tidelock.engine.ChunkIo#headBytes}
+     * @param chunkGrowth see {@link dev.tidelock.engine.ChunkIo#chunkGrowth}
      */
-    public record ShardShare(long bytes, long stepBytes, long headBytes) {}
+    public record ShardShare(long bytes, long stepBytes, long headBytes, int chunkGrowth) {}
 
     private record Shards(LongSupplier heldBytes, Runnable reshare) {}
 
@@ -129,7 +132,7 @@ public final class MemoryPlan {
         return new ShardShare(
                 Math.max(bytes / 2, bytes - lentBytes.getOrDefault(Use.QUEUES, 0L) / Math.max(1, copies)),
                 Math.max(stepBytes, bytes * 3 / 10),
-                Math.clamp(bytes / 10, 1, 4 << 20));
+                Math.clamp(bytes / 10, 1, HEAD_BYTES), Math.clamp(bytes / 10 / HEAD_BYTES, 1, 4));
     }
 
     /** How many evaluations over large items may run at once. Each may take an eighth of the heap that it stands for. */

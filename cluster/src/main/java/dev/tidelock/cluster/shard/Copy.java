@@ -88,6 +88,7 @@ public final class Copy implements LocalCopy {
     private volatile boolean leading;
     private volatile boolean broken;
     private volatile long headBytes;
+    private volatile int chunkGrowth = 1;
 
     /** The latest term in which this copy has let clients in. */
     private volatile long openTerm;
@@ -222,6 +223,7 @@ public final class Copy implements LocalCopy {
 
     private void limit(Engine engine, MemoryPlan.ShardShare share) {
         headBytes = share.headBytes();
+chunkGrowth = share.chunkGrowth();
         engine.admin().limitMemory(share.bytes(), share.stepBytes());
     }
 
@@ -587,7 +589,7 @@ public final class Copy implements LocalCopy {
 
         @Override
         public ChunkIo chunks(Executor inputs) {
-            return chunks.forEngine(inputs, () -> headBytes);
+            return chunks.forEngine(inputs, () -> headBytes, () -> chunkGrowth);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import java.util.function.IntSupplier;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Chunk;
@@ -123,11 +124,16 @@ final class CopyChunks implements ChunkSink {
      *
      * @param inputs runs the answers on the engine's thread
      */
-    ChunkIo forEngine(Executor inputs, LongSupplier headBytes) {
+    ChunkIo forEngine(Executor inputs, LongSupplier headBytes, IntSupplier chunkGrowth) {
         return new ChunkIo() {
             @Override
             public long headBytes() {
                 return headBytes.getAsLong();
+            }
+
+            @Override
+            public int chunkGrowth() {
+                return chunkGrowth.getAsInt();
             }
 
             @Override

@@ -28,6 +28,9 @@ final class Pager {
 
     private static final int MOST_WRITES = 4;
 
+    /** Chunks grow with the backlog, so that the many short backlogs keep short tails. */
+    private static final int CHUNKS_FOR_EACH_GROWTH = 16;
+
     /** Loose items that the host is writing. */
     private static final class Write {
         final long first;
@@ -148,12 +151,13 @@ final class Pager {
 
     private @Nullable Write nextOfTail(ChunkIo io) {
         long headBytes = items.hasChunks() ? 0 : io.headBytes();
-        if (items.tailHeapBytes() - writingBytes() - io.chunkBytes() < headBytes) {
+        long chunkBytes = io.chunkBytes() * Math.clamp(items.diskBytes() / CHUNKS_FOR_EACH_GROWTH / io.chunkBytes(), 1, io.chunkGrowth());
+        if (items.tailHeapBytes() - writingBytes() - chunkBytes < headBytes) {
             return null;
         }
         Write before = writes.isEmpty() ? range(items.tailStart(), headBytes) : writes.getLast();
-        Write write = range(Math.max(before.end(), items.tailStart()), io.chunkBytes());
-        return write.heapBytes < io.chunkBytes() ? null : write;
+        Write write = range(Math.max(before.end(), items.tailStart()), chunkBytes);
+        return write.heapBytes < chunkBytes ? null : write;
     }
 
     /** The fewest loose items in a row from there on that take so much of the heap, or else all. */

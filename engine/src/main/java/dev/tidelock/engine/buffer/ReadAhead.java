@@ -32,6 +32,10 @@ final class ReadAhead extends Occupant.Paged {
     private final Chore retry;
     private final Set<Segment> reads = new HashSet<>(0);
     private long windowBytes = Pager.FREE_BYTES;
+
+    /** See {@link ChunkIo#chunkGrowth}. It follows the last chunk that was read. */
+    private int growth = 1;
+
     private long seenStart;
     private boolean wanted = true;
 
@@ -62,7 +66,7 @@ final class ReadAhead extends Occupant.Paged {
         ChunkIo io = part.context.host.chunks();
         if (items.start() > seenStart) {
             long takenBytes = Math.min(items.start() - seenStart, Integer.MAX_VALUE) * items.meanHeapBytes();
-            windowBytes = Math.min(io.headBytes(), windowBytes + 2 * takenBytes);
+            windowBytes = Math.min(growth * io.headBytes(), windowBytes + 2 * takenBytes);
             wanted = true;
         }
         seenStart = items.start();
@@ -129,7 +133,7 @@ final class ReadAhead extends Occupant.Paged {
     }
 
     private long windowBytes(ChunkIo io) {
-        return Math.min(windowBytes, io.headBytes());
+        return Math.min(windowBytes, growth * io.headBytes());
     }
 
     private void startReads(ChunkIo io) {
@@ -153,12 +157,14 @@ final class ReadAhead extends Occupant.Paged {
         endRead(segment);
         if (part.isAlive()) {
             part.context.count(Counter.CHUNKS_LOADED);
+            ChunkIo io = part.context.host.chunks();
+            growth = Math.clamp(segment.chunkHeapBytes() / io.chunkBytes(), 1, io.chunkGrowth());
             boolean awaited = end.awaitsDisk();
             if (items.loadedEnd() == items.start()) {
                 loadedFirst = items.start();
                 firstLoadedNanos = part.context.nowNanos;
             }
-            items.load(segment, values, windowBytes(part.context.host.chunks()));
+            items.load(segment, values, windowBytes(io));
             end.loaded();
             if (awaited) {
                 end.lane.backdateTo(readyTicket);

@@ -191,6 +191,22 @@ class BacklogTest {
     }
 
     @Test
+    void chunksGrowWithALongBacklogAndEachIsReadOnce() {
+        SmallChunks disk = new SmallChunks(QUEUE, "in=0 x=0 out=0");
+        disk.growth = 4;
+        List<Value> items = IntStream.range(0, 4000).mapToObj(item -> Value.json("1%0999d".formatted(item))).toList();
+        items.forEach(disk.cluster.open("in")::put);
+        disk.run(500);
+        long chunks = disk.cluster.count("chunks_sealed");
+        Service out = disk.cluster.open("out");
+        disk.run(3000, () -> out.keepOpen(50));
+
+        assertThat(out.taken).isEqualTo(items);
+        assertThat(chunks).isBetween(130L, 180L);
+        assertThat(disk.cluster.count("chunks_loaded")).isBetween(chunks, chunks + 4);
+    }
+
+    @Test
     void aReaderMayOvertakeASlowWrite() {
         Disk disk = new Disk(QUEUE, "in=0 x=0 out=0");
         ITEMS.forEach(disk.cluster.open("in")::put);

@@ -2,6 +2,8 @@ package dev.tidelock.sim.cluster;
 
 /** A disk on which some hundreds of small items make several chunks. */
 class SmallChunks extends SteppedDisk {
+    int growth = 1;
+
     SmallChunks(String definition, String placement) {
         super(definition, placement);
     }
@@ -9,6 +11,11 @@ class SmallChunks extends SteppedDisk {
     @Override
     public long chunkBytes() {
         return 8000;
+    }
+
+    @Override
+    public int chunkGrowth() {
+        return growth;
     }
 
     @Override
