@@ -1,18 +1,15 @@
 # Backlogs on disk
 
-**Not in the product yet.** The core is in [attempts/backlogs.patch](attempts/backlogs.patch): `git apply --3way` it. It can land by itself, because servers
-seal nothing until their `Host.chunks()` is wired.
-
 ## The problem
 
-Every item of a buffer is in every copy's heap. With one subscriber down and 5,000 events of 1 KB a second, puts stopped after 17 s and 83 MB. Each snapshot
-and takeover also visits every item: 203 ms for 1.98 million, against 5 ms for none.
+Every item of a buffer was in every copy's heap. With one subscriber down and 5,000 events of 1 KB a second, puts stopped after 17 s and 83 MB. Each snapshot
+and takeover also visited every item: 203 ms for 1.98 million, against 5 ms for none.
 
 ## The design
 
-A long buffer is a loose head, immutable chunk files, and a loose tail. *Loose* items are in every copy's heap and in snapshots, as all are today.
+A long buffer is a loose head, immutable chunk files, and a loose tail. *Loose* items are in every copy's heap and in snapshots.
 
-1. The leader's `Pager` gives 1 MiB of the tail to its host. A worker encodes, hashes and saves it.
+1. The leader's `Pager` gives 1 to 4 MiB of the tail to its host. A worker encodes, hashes and saves it.
 2. The answer is an input, and the leader logs `Seal(end, first, chunk)`. Each other copy writes the same file from its own memory.
 3. A snapshot lists a chunk as `AppendChunk(end, chunk, skip, count)`, and first syncs all that it lists. Moves and changes use the same effect.
 4. Only the leader reads ahead. No effect needs a chunk's items, so followers and recovery only advance an index.
@@ -22,7 +19,7 @@ Only the chosen options were built. The others were judged by reading and arithm
 | Matter | Rejected | Chosen |
 |---|---|---|
 | Where items go | `Spill` keeps 110 bytes of heap an item, and reads on the engine's thread. In the Raft log, one slow queue would force compaction. | Chunk files. |
-| Size | 8 MiB: two loaded chunks for each of 20 buffers are 320 MB. | 1 MiB **of heap**, so a chunk of tiny items costs no more to load. 10 GB are about 10,000 files. |
+| Size | 8 MiB: two loaded chunks for each of 20 buffers are 320 MB. | 1 MiB **of heap**, so a chunk of tiny items costs no more to load. 10 GB are about 10,000 files. It now [grows](#filling) on large heaps. |
 | Who writes first | Logging first hashes on the engine's thread. The leader, which runs ahead of its log, could also need a file that nobody has written. | The leader writes, and then logs. A slow disk then holds writers back through the existing limits. |
 | The head | A mere cache: a slow reader would take the first item of each range while it is written, and no seal would ever succeed. | A loose head. A range that the reader reaches anyway is given up. |
 | Shape | Exactly head, chunks and tail: a change may join two buffers, which puts loose items between chunks. | A list of segments, each loose or a range of a chunk, and then the tail. A short buffer has only the tail. |
@@ -36,81 +33,74 @@ Only the chosen options were built. The others were judged by reading and arithm
 | Trap | Rule |
 |---|---|
 | A `prioritymerger` takes `low`. | `isKnown()` is false while `awaitsDisk()`. |
-| A take is refused for its timeout, so `take --follow --timeout` stops early. | `Timeouts` waits while the region awaits the disk. After its grace, the outcome is unknown. |
-| The loaded item counts as a partner that came too late, and loses its turn. | `Pager` backdates the lane. |
+| A take is refused for its timeout, so `take --follow --timeout` stops early. | Lanes and offers say that more is coming, and a request that has a step with that end waits. The first rule delayed every refusal in the region, and none on other shards. |
+| The loaded item counts as a partner that came too late, and loses its turn. | `ReadAhead` backdates the lane. |
 | A seal takes away items that rounds or offers have. | Those stay loaded. |
 
-## The seams
+Four patches in `sim/planted-bugs` take the first three rules out, and `BacklogTest` catches each. Two were missed at first: no case had the coordinator on another
+shard than the buffer, or a rival for the same take. **Nothing catches the removal of the fourth rule.** Unloading also withdraws offers, and a hold carries its value, so it may only save work.
 
-| Type | Job |
+## Takes that only advance an index
+
+A take's record carried its value, so draining wrote every byte to three logs again. A follower never loads a chunk, so it cannot look the item up either.
+`TakeSealed(chunk, index)` lets the ledger keep that reference in place of the value. Draining items of 1 KB now writes 80 to 180 bytes for each on all three
+copies together. The old way, which was not run, needs over 3,000.
+
+- The leader's ledger keeps the reference too, so that all copies seal the same bytes later. It counts the chunk's mean item size, since the answer holds the item until it is sent.
+- It is made only within the step that takes the item. A mark on the `Value` would be simpler, but the item may rest in another buffer until its chunk is gone.
+- A feed ends at such a take, and the leader serves the reader. Steps across a cut, and from one buffer into another, still log their values.
+- **Not built:** the same for loose items, which would shorten the log of short buffers. Such a record could be read only beside a store.
+
+## Kept outcomes
+
+| Option | Verdict |
 |---|---|
-| `engine.ChunkIo`, from `Host.chunks()` | The engine's writes and reads, answered as inputs. `headBytes()` and `chunkBytes()` are the memory plan's two knobs. |
-| `engine.ChunkSink`, given to `CommittedState` | `save` at each committed seal, and `sync` before a snapshot is written. |
-| `ShardState.chunks()`, `ShardState.Snapshot.chunks()` | What is listed, for sweeps, catch-up and backups. |
-| `replication.storage.ChunkStore` | Bytes only, over `Disk`: `put`, `read`, `missing`, `sync`, `renew`, `mark` and `sweep`. |
-| `cluster.shard.CopyChunks` | Both of the engine's interfaces over a `ChunkStore`. Only its test makes one so far. |
+| Only the takes' values go to chunks. | Conflicts need no read. But 24 bytes stay for each outcome, which is 400 MB for 1,000 clients with 16,384 each. |
+| A record of `Use`s as one item, as 0.3's bundles were. | A record shares values by identity, which differs between copies, so their hashes would differ. |
+| **The values as items, and one more item with all the rest** (`OutcomeFormat`). | Built. One bit stays for each outcome. Each copy turns an old bundle into such a chunk as it reads it. |
 
-The patch also has `Items`, `Segment`, `ChunkFormat` and the tags 41 and 42 of record format 5. Both halves of a split buffer seal and read ahead.
-`BUFFER_BYTES` counts only loose items. Half of the simulator's seeds seal chunks of one or two items, on a disk that takes up to 100 ms and fails one call in ten.
-That takes one more split of the world's random source, so each seed now plays another run.
+Sealing by size alone would write the whole window of a healthy reader again. So a ledger is sealed only once its `done` has stood still for 100 ms.
 
-## What was run
+The limit on kept takes had a second job: it bounded the answers that wait for a slow client, since those share their values with the ledger. Sealing would lift that bound, and
+one recall could load 65,536 large items. So nothing is sealed or read for a congested client. `Repeats` also keeps later answers from overtaking those that wait for a read.
 
-The patch compiles with the lints. These pass with it:
+### Spill stays
 
-- The new `ItemsTest`, `ChunkStoreTest`, `CopyChunksTest` and `BacklogTest`. With the first and third rules above removed, five cases of `BacklogTest` fail.
-  The other two rules were not removed in that way.
-- All tests of `engine` and of `sim.cluster`, which include 5,000 seeds, and `ShardMachineTest`.
-- `ArchitectureTest`, whose list of `Host`'s methods gains `chunks`.
+The plan was to delete it. But a server whose heap is smaller than the one that wrote its log must hold what it cannot refuse, and cells and saved puts cannot be chunks:
+[that case](saved-puts-crash-smaller-heap.md) would have come back. Chunks that only one copy has could not be mended from another, either. So `Spill` remains for that, for
+overfull snapshots of earlier releases, and for the packed outcomes of small parts that have ended. Those reads still block a loop. `Bundling` is gone.
 
-No fault case or benchmark ran, so the cost to short buffers is not measured. The engine's planted bugs still apply, but were not run.
+## Ages
 
-A throwaway wiring gave `ShardMachine` and `EngineHost.Services` a `CopyChunks`, with four workers and a head of 4 MiB. Three servers with 256 MB heaps and
-the client shared four cores of a busy machine, so the times say little. It ran once.
+A time in each `Seal` would date only sealed items, and a time in each put would cost every put. `AgeWatch` instead looks at a busy buffer once a second, and logs a `Stamp`
+for the items that it has seen twice. 256 stamps date a week's items to within a tenth of their age.
 
-| A million items of 1 KB in one `fifo` | Result |
-|---|---|
-| `tidelock put` | 28 s; 1,040 chunks on each server |
-| Each server's live heap then, and its snapshot | 18 to 19 MB, and 5 to 6 MB |
-| `tidelock up` after kill -9 of all three | 7.9 s |
-| `tidelock take` | 24 s; the same bytes in the same order |
+## Filling
 
-## What remains
+Three servers with 3 GB heaps and the client shared 12 cores of a quiet machine. The first runs filled 131,000 and 144,000 items of 1 KB a second, and drained 504,000 and 467,000.
+Kafka with fsync did 157,000 and 1,115,000 in that sitting. The profile was flat, with 7% in SHA-256, and only 3.4 cores were busy. The first guesses were the cost of fresh
+page cache and too narrow a window. Each variant ran once:
 
-The four pieces touch different files. A must land before servers seal. Until B lands, a move, change or backup would list chunks without carrying them.
+| Variant | Fill | A commit, ms | Drain |
+|---|---|---|---|
+| Chunks of 1 MiB | 149,000 | 33 | 385,000 |
+| [`O_DIRECT`](attempts/direct-chunk-writes.patch) for chunks | 149,000 | 38 | 399,000 |
+| 24 MiB uncommitted in place of 8, twice the client's window, 16 MiB read ahead | 202,000 | 36 | 436,000 |
+| **Chunks of 4 MiB, 16 MiB read ahead** | 246,000 | 21 | 546,000 |
+| All three, 32 MiB read ahead | 209,000 | 67 | 472,000 |
+| No fsync of chunks, which is unsafe | 323,000 | 9 | 492,000 |
 
-### A. Copies: `replication`, and `Copy`, `ShardMachine`, `EngineHost` and `CopyChunks`
+So the chunks' fsyncs delay the log's. Chunks now grow from 1 to 4 MiB as the backlog passes 64 MiB, where a shard has 160 MiB of heap. Each item is written six times, 6.6 KB
+in all, and that disk writes about 1.7 GB a second, which allows about 260,000.
 
-- Let `Storage` own a `ChunkStore` in `data/chunks`, so that it is set aside and deleted with the records. A copy's storage can be opened again, so hand it to the machine each time.
-- Save each snapshot's list where replication can read it. `SnapshotFetch` must have the missing chunks before it commits the draft, and should resume.
-- Sweep after each snapshot. In use are the live state, the saved snapshot, transfers, backups, and **what the engine has written that is not applied yet**.
-  Force a snapshot when much is free, or an idle shard never gives space back.
-- Scrub in the background, and mend with `put` from any copy. A failed read is retried, and logged, every 100 ms.
-- `CopyChunks.unwritten` has no bound, and a failed write waits for the next snapshot. Slow the follower down instead. A hash that differs from the
-  leader's throws on a worker, and must stop the copy. `renew` runs on the apply thread, and shares a lock with renames and deletes.
+## On small heaps
 
-### B. Carrying chunks: `engine/move`, `engine/deploy`, `Rollout`, and the backup packages
+`benchmarks/backlog` ran each of these once, with 256 MB heaps and everything on four cores of a busy machine. Every item came once and in order.
 
-- Shipments already have `AppendChunk`, but no file travels. A majority of the target must have each file before it logs that. Copy them before the freeze.
-  A `Seal` in a move's feed needs no file, since the target has the items.
-- List `Snapshot.chunks()` in a backup's manifest, and send the new ones. A restore must bring them to the copies before its last piece.
-- `Stock.bytes` is heap, and needs disk beside it. `Stock.figure` is false at an unloaded head, so `Pasts` may judge a change by what is loaded.
-- A change waits until writing halves are empty, which may now be gigabytes.
-- `purge` (a `Restart` already drops chunks unread), `--keep`, `--drop`, and forgetting a name.
+| Backlog | Fill | Live heap | Leader killed | All killed | Drain |
+|---|---|---|---|---|---|
+| 0.8 GB in one buffer | 51,000 | 14 MiB | 173 ms | 8.7 s | 87,000 |
+| 10 GB in 20 | 83,000 | 45 MiB | 154 ms | 8.2 s | 165,000 |
+| 100 million items of 20 bytes in one | 874,000 | 19 to 24 MiB | 338 ms | 4.6 s | 376,000 |
 
-### C. Memory and disk limits: `Budget`, `Limits`, `HeapShare`, the servers' pools, metrics, `top` and the console
-
-- The memory plan. A leader's long buffer takes its head, up to five chunks of tail if the disk keeps up, and what it has handed out. Shrink both knobs as buffers multiply.
-  Loaded items count against the budget, and none is ever unloaded.
-- `--max-bytes` and the disk's reserve, from `Items.bytes()`. That counts a chunk in full until its last item leaves.
-- Raise `ConnectorLimits.FIFO_PLACES`, and check what computes with a capacity as an `int`.
-- The oldest item's age needs a time in `Seal` and `AppendChunk`. Add it before format 5 is released.
-
-### D. The rest of the engine: `store`, `buffer`, `port`, `negotiate` and `sim`
-
-- Kept outcomes into chunks. Then delete `Spill`, `Overflow`, `OverflowFiles`, `Bundling` and `Value.stow`. Old snapshots that outgrow the heap must still open.
-- `why` does not know of `awaitsDisk`, and `Parts.items` shows only what is loaded.
-- A new leader loads the head only after it has begun. A split buffer's sealed items cross one by one, and are sealed again.
-- Takes' records still carry their values. Records that only advance an index need ledgers that refer to ranges of chunks, which suits runs of steps too.
-- The simulator's shards share one set of files, so it checks neither copying nor sweeping. Its buffers are short: 600 seeds sealed 647 chunks and loaded 271.
-  Add long ones, and planted bugs for the four rules above.
+With 4 GB on the quiet machine, a failover took 78 ms and a full restart 3.1 s. Each chunk still costs a few hundred bytes of heap.

@@ -132,7 +132,8 @@ public final class MemoryPlan {
         return new ShardShare(
                 Math.max(bytes / 2, bytes - lentBytes.getOrDefault(Use.QUEUES, 0L) / Math.max(1, copies)),
                 Math.max(stepBytes, bytes * 3 / 10),
-                Math.clamp(bytes / 10, 1, HEAD_BYTES), Math.clamp(bytes / 10 / HEAD_BYTES, 1, 4));
+                Math.clamp(bytes / 10, 1, HEAD_BYTES),
+                Math.clamp(bytes / 10 / HEAD_BYTES, 1, 4));
     }
 
     /** How many evaluations over large items may run at once. Each may take an eighth of the heap that it stands for. */

@@ -223,7 +223,7 @@ public final class Copy implements LocalCopy {
 
     private void limit(Engine engine, MemoryPlan.ShardShare share) {
         headBytes = share.headBytes();
-chunkGrowth = share.chunkGrowth();
+        chunkGrowth = share.chunkGrowth();
         engine.admin().limitMemory(share.bytes(), share.stepBytes());
     }
 

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import java.util.function.IntSupplier;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Chunk;
@@ -20,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

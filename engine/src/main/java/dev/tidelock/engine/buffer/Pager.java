@@ -151,7 +151,8 @@ final class Pager {
 
     private @Nullable Write nextOfTail(ChunkIo io) {
         long headBytes = items.hasChunks() ? 0 : io.headBytes();
-        long chunkBytes = io.chunkBytes() * Math.clamp(items.diskBytes() / CHUNKS_FOR_EACH_GROWTH / io.chunkBytes(), 1, io.chunkGrowth());
+        long chunkBytes = io.chunkBytes()
+                * Math.clamp(items.diskBytes() / CHUNKS_FOR_EACH_GROWTH / io.chunkBytes(), 1, io.chunkGrowth());
         if (items.tailHeapBytes() - writingBytes() - chunkBytes < headBytes) {
             return null;
         }

@@ -194,7 +194,9 @@ class BacklogTest {
     void chunksGrowWithALongBacklogAndEachIsReadOnce() {
         SmallChunks disk = new SmallChunks(QUEUE, "in=0 x=0 out=0");
         disk.growth = 4;
-        List<Value> items = IntStream.range(0, 4000).mapToObj(item -> Value.json("1%0999d".formatted(item))).toList();
+        List<Value> items = IntStream.range(0, 4000)
+                .mapToObj(item -> Value.json("1%0999d".formatted(item)))
+                .toList();
         items.forEach(disk.cluster.open("in")::put);
         disk.run(500);
         long chunks = disk.cluster.count("chunks_sealed");
