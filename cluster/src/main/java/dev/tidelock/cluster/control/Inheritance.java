@@ -2,7 +2,6 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -56,13 +55,22 @@ public final class Inheritance {
 
         /** Makes one stock of the two halves of each split buffer. */
         static List<Found> joinHalves(List<Found> all) {
-            Map<String, Found> writers = Maps.uniqueIndex(
-                    Iterables.filter(all, found -> found.stock.kind() == End.Kind.PUSH), found -> found.stock.name());
-            return all.stream()
-                    .filter(found -> found.stock.kind() != End.Kind.PUSH)
-                    .map(found ->
-                            found.stock.kind() == End.Kind.POP ? found.with(writers.get(found.stock.name())) : found)
-                    .toList();
+            Map<String, Found> writers = new LinkedHashMap<>();
+            all.stream()
+                    .filter(found -> found.stock.kind() == End.Kind.PUSH)
+                    .forEach(found -> writers.put(found.stock.name(), found));
+            List<Found> joined = new ArrayList<>();
+            for (Found found : all) {
+                switch (found.stock.kind()) {
+                    case PUSH -> {}
+                    case POP -> joined.add(found.with(writers.remove(found.stock.name())));
+                    default -> joined.add(found);
+                }
+            }
+            // Their reading halves are lost, and their items count all the same.
+            writers.forEach((name, writer) -> joined.add(
+                    new Found(writer.shard, new Stock(End.Kind.POP, name, 0, 0, writer.stock.front())).with(writer)));
+            return joined;
         }
 
         private Found with(@Nullable Found writer) {

@@ -43,7 +43,8 @@ public class TokensTest {
                         .losses())
                 .singleElement()
                 .asString()
-                .endsWith("holds 1 item, and a ring of tokens that steers it would start afresh");
+                .contains(
+                        "holds 1 item, and a ring of tokens that steers it would start afresh [--keep 'lanes#1/dealt");
     }
 
     @Test
@@ -81,7 +82,8 @@ public class TokensTest {
         assertThat(Bequest.of(credits.formatted(3), credits.formatted(1), "p[0]->p[3]")
                         .inheritance
                         .losses())
-                .containsExactly("buffer p[0]->p[3] holds 1 item, and would start with 1 item in place of 3");
+                .containsExactly(
+                        "buffer p[0]->p[3] holds 1 item, and would start with 1 item in place of 3 [--keep 'p[0]->p[3]' or --drop 'p[0]->p[3]']");
     }
 
     @Test
@@ -94,7 +96,7 @@ public class TokensTest {
                         .losses())
                 .singleElement()
                 .asString()
-                .endsWith("would start afresh, while held items may have its tokens");
+                .endsWith("would start afresh, while held items may have its tokens [--keep 'a->b' or --drop 'a->b']");
     }
 
     @Test

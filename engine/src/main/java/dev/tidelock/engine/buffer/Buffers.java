@@ -94,6 +94,11 @@ public final class Buffers {
         return halves.values().stream().anyMatch(BufferHalf::isUnsettled);
     }
 
+    /** A reading half may have been lost since it was last heard, so each is asked again. */
+    public void pause() {
+        halves.values().stream().filter(BufferHalf.Writing.class::isInstance).forEach(BufferHalf::greet);
+    }
+
     public void resume() {
         halves.values().forEach(BufferHalf::resume);
     }

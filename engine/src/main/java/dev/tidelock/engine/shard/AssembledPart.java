@@ -137,6 +137,9 @@ final class AssembledPart {
             forEachClient(wasOpen ? ClientLane::endPause : ClientLane::start);
             buffers.resume();
         }
+        if (stage == Stage.PAUSED) {
+            buffers.pause();
+        }
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
         searchAgain();
