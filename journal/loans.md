@@ -88,6 +88,8 @@ Eighteen durations are left in both phases and in timeouts, of 37. None decides 
 | Answers | The grace before `unknown`, and the wait for a busy region |
 | Whole buffers | How long one is kept for a share that was refused |
 
+With such regions in it, the bound found a stall of 1 s in 1 of 2,000 seeds. A refused share kept a buffer from being a reason, though its own step needed that reason. A coordinator's own rounds no longer cause that.
+
 **A wrong answer.** With buffers on disk, a take timed out although the next item was only being read. A lane's offer now says that it has `more`, and
 `Closings` supposes such an end ready. Only a request that has a step with it waits. The timed simulator also broke its bound in 5 of 2,000 seeds, with a disk that took 100 ms or failed.
 Two of those were rounds that waited 250 ms for a stalled reader's places. That wait keeps a full pipeline from being voided, so it stays, outside the bound.

@@ -45,7 +45,10 @@ final class Needs {
                 : null;
 
         if (hold == null) {
-            end.needRefused();
+            // A coordinator orders its own steps, and one of them may use this end and rely on the other.
+            if (!end.outranksBlocker(chain)) {
+                end.needRefused();
+            }
             end.contentUnreported = true;
             region.report(end);
         }

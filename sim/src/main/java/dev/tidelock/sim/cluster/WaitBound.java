@@ -142,7 +142,7 @@ final class WaitBound {
             present.forEach(head -> heads.putIfAbsent(head, nowNanos));
             present.stream().filter(this::isRequest).forEach(request -> checkServed(request, present, used, state));
             if (!hasPriority) {
-                used.forEach(this::checkNobodyPassed);
+                used.stream().filter(head -> !isRefused(head)).forEach(this::checkNobodyPassed);
             }
         }
 
@@ -154,6 +154,12 @@ final class WaitBound {
             Auditor.Settlement outcome = world.auditor.settlement(gone.client(), gone.position());
             return !ends.get(gone.end()).kind().port()
                     || (outcome != null && !Ledger.TIMEOUT.equals(outcome.refusal()));
+        }
+
+        /** An item on which an expression fails goes to nobody. */
+        private boolean isRefused(Head gone) {
+            Auditor.Settlement outcome = world.auditor.settlement(gone.client(), gone.position());
+            return ends.get(gone.end()).kind().port() && outcome != null && outcome.refusal() != null;
         }
 
         private boolean isRequest(Head head) {

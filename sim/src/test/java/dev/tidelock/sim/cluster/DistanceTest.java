@@ -87,6 +87,23 @@ class DistanceTest {
         assertThat(alarm.completions()).isEqualTo(5);
     }
 
+    @Test
+    void stepsThatFillABufferWhileItIsEmptyDoNotBlockThemselves() {
+        Lockstep cluster = new Lockstep(
+                "(in, out) { filter<\"value > 1\">(in, a) fifo<2>(a, b) sync(b, high) prioritymerger(high, in, out) }",
+                "in=0 high=0 out=0 a=1 b=1");
+        Service writer = cluster.open("in");
+        Service reader = cluster.open("out");
+        cluster.spread(10);
+
+        reader.keepOpen(2);
+        writer.put(item(1));
+        writer.put(item(2));
+        cluster.run(100);
+
+        assertThat(reader.taken).containsExactly(item(1), item(2));
+    }
+
     /** With the idle writer beside the reader, that shard decides the rounds, which so stay in doubt. */
     @ParameterizedTest
     @CsvSource({"2, 0", "1, 1"})
