@@ -356,6 +356,11 @@ public final class PortSession implements Session {
         }
     }
 
+    /** Whether it has failed, and its caller will hear that only after outcomes that are being read from disk. */
+    public boolean hasEndedUntold() {
+        return lane == null && repeats != null;
+    }
+
     private void end() {
         if (lane != null) {
             if (!detached) {

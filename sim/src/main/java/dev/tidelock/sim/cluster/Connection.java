@@ -118,7 +118,7 @@ final class Connection implements Caller {
     private void afterNextRecord(Runnable work) {
         leader.afterNextRecord(() -> {
             Runnable unlessEnded = () -> {
-                if (endedNanos == Long.MAX_VALUE) {
+                if (endedNanos == Long.MAX_VALUE && !(session instanceof PortSession port && port.hasEndedUntold())) {
                     work.run();
                 }
             };

@@ -155,7 +155,7 @@ final class Vigil {
         if (watch.sinceNanos != null) {
             if (settlement == null) {
                 checkState(
-                        isSaved(key, watch.port, watch.call),
+                        !world.savesRequestsAt(watch.port) || isSaved(key, watch.port, watch.call),
                         "%s is not in the log, though nothing has withdrawn it",
                         key);
             } else if (settlement.refusal() == null) {
