@@ -102,6 +102,7 @@ interface Channel {
 interface End {
   kind: string;
   name: string;
+  node: number;
   flowed: number;
   refused: number;
   lastRefusal: string | null;
