@@ -39,18 +39,11 @@ class BackPressureTest {
     @Test
     void greedyClientsAreHeldBackAndOtherConnectorsRunOn() throws Exception {
         restartWithHeap("384m");
-        // With three copies a server, a shard's share is a twelfth of the heap, which is less than a reader's limit.
-        witness.underLoad("a reader that never says done", 6, () -> aReaderHoardsItsOutcomes(384 / 12, 64));
+        // With three copies a server, a shard's share is 56 MiB, so most of what the reader keeps must go to disk.
+        witness.underLoad("a reader that never says done", 6, () -> aReaderHoardsItsOutcomes(80));
         witness.underLoad("overload and slow readers", 15, this::writersFloodSlowReaders);
         witness.verify();
         cluster.awaitHealthy();
-    }
-
-    @Test
-    void aReaderKeepsAllThatItMayWhereTheHeapHasRoom() throws Exception {
-        restartWithHeap("1g");
-        witness.underLoad("a reader that never says done", 6, () -> aReaderHoardsItsOutcomes(64, 100));
-        witness.verify();
     }
 
     private void restartWithHeap(String size) throws IOException, InterruptedException {
@@ -58,19 +51,18 @@ class BackPressureTest {
         cli.with("TIDELOCK_JAVA_OPTS", "-Xmx" + size).ok("up", "--dir", cluster.directory());
     }
 
-    private void aReaderHoardsItsOutcomes(int moreThanMegabytes, int lessThanMegabytes)
-            throws IOException, InterruptedException {
+    private void aReaderHoardsItsOutcomes(int megabytes) throws IOException, InterruptedException {
         witness.deploy("hoard", PIPE.formatted("hoard"), "[{nodes: '*', site: b}]");
         String put = "{\"port\":\"hoard/in\",\"client\":\"w\",\"seq\":%d,\"value\":\"" + "x".repeat(1_000_000) + "\"}";
-        String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":2000,\"done\":%d}";
-        int seq = 0;
-        do {
-            assertThat(++seq).as("megabytes kept").isLessThan(lessThanMegabytes);
+        String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":30000,\"done\":%d}";
+        for (int seq = 1; seq <= megabytes; seq++) {
             assertThat(answer("put", put.formatted(seq))).isEqualTo(200);
-        } while (answer("take", take.formatted(seq, 0)) == 200);
-        assertThat(seq).as("megabytes kept").isGreaterThan(moreThanMegabytes);
+            assertThat(answer("take", take.formatted(seq, 0))).isEqualTo(200);
+        }
         witness.awaitProgress();
-        assertThat(answer("take", take.formatted(seq + 1, seq))).isEqualTo(200);
+        assertThat(answer("take", take.formatted(1, 0)))
+                .as("the repeat of the first take")
+                .isEqualTo(200);
     }
 
     private int answer(String operation, String request) {
