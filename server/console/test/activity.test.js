@@ -31,7 +31,7 @@ function routed(flowed) {
     },
     ends: ["put in", "take a", "take b", "push in->late", "pop in->late"].map((key) => {
       const [kind, name] = key.split(" ");
-      const counts = { flowed: flowed[key] ?? 0, refused: 0, waiting: kind === "pop" ? 3 : 0, capacity: 4 };
+      const counts = { flowed: flowed[key] ?? 0, node: -1, refused: 0, waiting: kind === "pop" ? 3 : 0, capacity: 4 };
       return { kind, name, ...counts, lastRefusal: null, fullness: null };
     }),
   };
