@@ -22,8 +22,8 @@ class LoansTest {
 
     private static final String FAR_ABOVE = "far=0 m=0 near=1 out=1 i=2 j=3";
 
-    /** Here the near writer's fragment lies between the root and the reader, and borrows the reader's port for good. */
-    private static final String IN_A_ROW = "far=0 m=0 near=1 n=1 out=2 i=3 j=4";
+    /** Here the second merger lies between the root and the reader, and borrows the reader's port for good. */
+    private static final String IN_A_ROW = "far=0 m=0 near=5 n=1 out=2 i=3 j=4";
 
     private static final String TWO_MERGERS =
             MERGER.replace("sync(near, out)", "sync(near, n) sync(n, out)").replace("sync(m, out)", "sync(m, n)");
@@ -148,7 +148,7 @@ class LoansTest {
         cluster.run(200);
 
         cluster.open("far").put(item(1));
-        cluster.run(50);
+        cluster.run(30);
         cluster.open("near").put(item(2));
         cluster.run(1000);
 
