@@ -17,6 +17,9 @@ Only the chosen options were built. The others were judged by reasoning.
 | The reserve | Enough for three logs at their usual size, which is about 1 GB. | 320 MiB for three copies. Near it, copies take snapshots four times as often and keep no log behind them. |
 | `--max-bytes` across shards | A fixed share for each part, which stops a lone backlog at a fraction. Or the others' last sum, which overshoots by the rate times the delay. | Every 200 ms, each part may add an equal share of what is left. |
 
+A seventeenth was first taken to be enough for the smaller backlogs. On a volume of 900 MiB that is 28 MB, less than a log varies by, and one run
+in two stopped a backlog of 8 MB. So a buffer may also keep a quarter of what is left of the reserve's upper half.
+
 A split buffer's reading half pauses the crossing when it is short of memory. It must not do so for `--max-bytes`: items that cross add nothing to the sum,
 and a change may wait for them, such as the one that raises the limit.
 
@@ -25,7 +28,7 @@ and a change may wait for them, such as the one that raises the limit.
 | Case in `faults/` | Result |
 |---|---|
 | `max_bytes_holds_writers --split`, at 50 MB | Held at 50.9 MB. |
-| `backlog_stops_before_full_disk`, on an ext4 volume of 900 MiB | Held at 454 MB, with 350 MB free. Another connector then passed 600 MB, and no write failed. |
+| `backlog_stops_before_full_disk`, on an ext4 volume of 900 MiB | Held at 475 MB, with 329 MB free. Another connector then passed 600 MB, and no write failed. |
 | `disk_after_burst` | 20 MB, from 383 MB. |
 
 ## What is left

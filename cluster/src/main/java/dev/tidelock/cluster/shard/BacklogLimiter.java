@@ -2,7 +2,6 @@ package dev.tidelock.cluster.shard;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
-import com.google.common.math.LongMath;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -20,25 +19,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one leader's engine how far its backlogs may grow, on a virtual thread, throughout a term.
  *
  * <ul>
- *   <li>A buffer may keep a multiple of the room that is left on the fullest of the shard's disks. As the room shrinks, the
+ *   <li>A buffer may keep what the fullest of the shard's disks {@linkplain DiskSpace#mostBufferBytes allows}. As the room shrinks, the
  *       largest buffer meets that first, and leaves the rest to smaller ones. No shard need know what another holds.
  *   <li>The parts of a connector with {@code --max-bytes} may each add an equal share of what is left of it.
  * </ul>
  */
 public final class BacklogLimiter {
-    /** A lone backlog stops when it has taken 16 of 17 parts of the room. */
-    private static final int BYTES_PER_BYTE_OF_ROOM = 16;
-
     private static final Duration SHARE_EVERY = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** Asks a server that runs a copy of this shard how many more bytes of backlogs its disk can take. */
     public static final Method<Integer, Long> ROOM = new Method<>("disk-room", Integer.class, Long.class);
+
+    private static final Method<Integer, Long> ALLOWANCE = new Method<>("disk-allowance", Integer.class, Long.class);
 
     private record Uses(List<BacklogUse> all) {}
 
@@ -49,7 +48,7 @@ public final class BacklogLimiter {
     private final Copy.Context context;
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
-    private final Map<String, Long> rooms = new ConcurrentHashMap<>();
+    private final Map<String, Long> allowances = new ConcurrentHashMap<>();
     private final Map<Integer, Uses> elsewhere = new ConcurrentHashMap<>();
 
     BacklogLimiter(Copy copy, EngineHost host, Copy.Context context) {
@@ -59,13 +58,22 @@ public final class BacklogLimiter {
     }
 
     public static void serve(Calls calls, Copies copies) {
-        calls.serve(ROOM, shard -> {
-            // The shard goes on without a copy whose disk has failed or filled up altogether.
-            Copy copy = copies.get(shard);
-            boolean stopped = copy == null || copy.group().status().role() == GroupStatus.Role.STOPPED;
-            return stopped ? Long.MAX_VALUE : copies.space().roomBytes();
-        });
+        calls.serve(
+                ROOM,
+                shard -> isStopped(copies.get(shard))
+                        ? Long.MAX_VALUE
+                        : copies.space().roomBytes());
+        calls.serve(
+                ALLOWANCE,
+                shard -> isStopped(copies.get(shard))
+                        ? Long.MAX_VALUE
+                        : copies.space().mostBufferBytes());
         calls.serve(USES, shard -> usesAt(copies.requireHost(shard)));
+    }
+
+    /** The shard goes on without a copy whose disk has failed or filled up altogether. */
+    private static boolean isStopped(@Nullable Copy copy) {
+        return copy == null || copy.group().status().role() == GroupStatus.Role.STOPPED;
     }
 
     private static Uses usesAt(EngineHost host) {
@@ -89,7 +97,7 @@ public final class BacklogLimiter {
 
     /** Returns the time until the next. */
     private Duration round() {
-        long roomBytes = leastRoomBytes();
+        long bufferDiskBytes = leastAllowance();
         Map<Long, Long> partBytes = new HashMap<>();
         Set<Integer> neighbours = new HashSet<>();
         for (BacklogUse use : usesAt(host).all()) {
@@ -100,27 +108,26 @@ public final class BacklogLimiter {
             }
         }
         neighbours.forEach(this::askUses);
-        long bufferDiskBytes = LongMath.saturatedMultiply(BYTES_PER_BYTE_OF_ROOM, roomBytes);
         host.submit(0, engine -> engine.admin().limitBacklogs(bufferDiskBytes, partBytes));
-        Duration life = DiskSpace.lifeOf(rooms.isEmpty() ? 0 : roomBytes);
+        Duration life = DiskSpace.lifeOf(allowances.isEmpty() ? 0 : bufferDiskBytes);
         return neighbours.isEmpty() ? life : Comparators.min(life, SHARE_EVERY);
     }
 
-    private long leastRoomBytes() {
+    private long leastAllowance() {
         GroupStatus status = copy.group().status();
-        rooms.keySet().retainAll(status.members());
+        allowances.keySet().retainAll(status.members());
         for (GroupStatus.Copy member : status.copies()) {
             var _ = context.calls()
-                    .start(member.serverId(), ROOM, copy.shard(), PATIENCE)
+                    .start(member.serverId(), ALLOWANCE, copy.shard(), PATIENCE)
                     .whenComplete((room, _) -> {
                         if (room != null) {
-                            rooms.put(member.serverId(), room);
+                            allowances.put(member.serverId(), room);
                         } else if (!member.caughtUp()) {
-                            rooms.remove(member.serverId());
+                            allowances.remove(member.serverId());
                         }
                     });
         }
-        return rooms.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+        return allowances.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
     }
 
     private Set<Integer> otherShards(BacklogUse use) {

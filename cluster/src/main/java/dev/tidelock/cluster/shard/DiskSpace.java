@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Shard;
@@ -10,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This server's free disk space, as a thread of its own last measured it, so that nobody who asks waits for the disk. Backlogs
+ * This server's free disk space, as a thread of its own last measured it, so that nobody who asks waits for the disk. Large backlogs
  * must leave a reserve, in which logs and snapshots go on, and with them takes and {@code done}.
  */
 public final class DiskSpace implements AutoCloseable {
@@ -25,6 +26,11 @@ public final class DiskSpace implements AutoCloseable {
     /** What a log may take if it is not kept short. */
     private static final long LOG_BYTES_PER_COPY = 320 << 20;
 
+    /** A lone backlog stops when it has taken 16 of 17 parts of the room. */
+    private static final int BUFFER_BYTES_PER_BYTE_OF_ROOM = 16;
+
+    private static final int SHARES_OF_RESERVE = 4;
+
     /** No disk is taken to fill faster. */
     private static final long FILLED_BYTES_PER_MILLI = 2 << 20;
 
@@ -38,8 +44,9 @@ public final class DiskSpace implements AutoCloseable {
         this.copies = copies;
     }
 
-    /** How long a measure of so much room stays good enough. */
-    static Duration lifeOf(long roomBytes) {
+    /** How long such an answer of {@link #mostBufferBytes} stays good enough. */
+    static Duration lifeOf(long bufferBytes) {
+        long roomBytes = bufferBytes / BUFFER_BYTES_PER_BYTE_OF_ROOM;
         return Duration.ofMillis(Math.clamp(roomBytes / FILLED_BYTES_PER_MILLI, 50, 1000));
     }
 
@@ -47,7 +54,7 @@ public final class DiskSpace implements AutoCloseable {
         Thread.ofPlatform().name("disk-space").daemon().start(() -> {
             do {
                 measure();
-            } while (!Uninterruptibles.awaitUninterruptibly(closed, lifeOf(roomBytes())));
+            } while (!Uninterruptibles.awaitUninterruptibly(closed, lifeOf(mostBufferBytes())));
         });
     }
 
@@ -74,9 +81,17 @@ public final class DiskSpace implements AutoCloseable {
         return Math.max(0, freeBytes - reserveBytes());
     }
 
-    /** Chunks that exist already may use half the reserve, so that a copy can hold what one on an equal disk does. */
+    /** What one buffer may keep here. Small ones may use half the reserve, since logs alone can swallow what a large one leaves. */
+    long mostBufferBytes() {
+        long reserveBytes = reserveBytes();
+        long smallBytes = Math.clamp(freeBytes - reserveBytes / 2, 0, reserveBytes / 2) / SHARES_OF_RESERVE;
+        return LongMath.saturatedAdd(
+                smallBytes, LongMath.saturatedMultiply(BUFFER_BYTES_PER_BYTE_OF_ROOM, roomBytes()));
+    }
+
+    /** Chunks that exist already may use more of the reserve, so that a copy can hold what one on an equal disk does. */
     boolean hasRoomToFetch() {
-        return freeBytes > reserveBytes() / 2;
+        return freeBytes > reserveBytes() / 3;
     }
 
     private long dataCopies() {
