@@ -14,6 +14,9 @@ final class ChunkDisk {
     /** More than one simulated item takes of the heap, and less than two. */
     private static final int OVER_ONE_ITEM_BYTES = 100;
 
+    /** After so many, chunks may be large for a moment, so that the small ones are merged. */
+    private static final int WRITES_FOR_EACH_MERGE = 16;
+
     private final World world;
     private final SplittableRandom random;
     private final boolean seals;
@@ -30,9 +33,12 @@ final class ChunkDisk {
         long slowestNanos =
                 world.pace.steady() ? Clock.MILLISECOND : (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
         return new ChunkIo() {
+            private long writes;
+            private long largeUntilNanos = Long.MIN_VALUE;
+
             @Override
             public long chunkBytes() {
-                return chunkBytes;
+                return world.clock.nanos() < largeUntilNanos ? 20 * OVER_ONE_ITEM_BYTES : chunkBytes;
             }
 
             @Override
@@ -42,6 +48,9 @@ final class ChunkDisk {
 
             @Override
             public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
+                if (++writes % WRITES_FOR_EACH_MERGE == 0) {
+                    largeUntilNanos = world.clock.nanos() + 2 * slowestNanos;
+                }
                 answer("write", () -> written.accept(world.chunks.write(items)), failed);
             }
 
