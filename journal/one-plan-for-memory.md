@@ -50,3 +50,12 @@ So the leader joins eight at a time, and logs the items again (`Unseal`). Only s
 
 ## Figures
 
+Three servers with 256 MB heaps shared four cores with other clusters, on a machine whose load reached three times its cores. So the times say little.
+
+| Script | Result |
+|---|---|
+| `memory_soak`, all loads, and again with `--late` | No server died, in one run of each. Full collections left at most 208 and 209 MB, against 242 before. |
+| `many_backlogs_at_once --buffers 20 --items 3000 --size 10000` | 600 MB in 20 s and 618 files. A neighbour waited 0.7 s at most. |
+| `many_backlogs_at_once`, with 1,000 buffers | 600 MB in 74 s, and in 161 s. The three buffers that were read after a crash were whole. There were 27,000 and 49,000 files, and a neighbour waited 5.3 and 9.3 s. |
+
+**Open.** The cause of that wait was not found. The likeliest is the fsync and the deletion of each small file, which a file shared by many buffers would spare.
