@@ -40,7 +40,7 @@ They moved about 10 MiB/s. Three causes were found by reading, and mended togeth
 | The command ran only the quick compiler, which does not use the processor's instructions for SHA-256. | Both compilers. |
 
 `faults/backlog_is_backed_up.py` then gave 48 MiB/s for a backup of 300 MB and 39 for its restore, with the command's start. Three cold servers and the
-command shared four busy cores with a build. Chunks still travel as base64 in JSON.
+command shared four busy cores with a build. With `--megabytes 2000` and no build, they gave 72 and 54. Chunks still travel as base64 in JSON.
 
 ## Purge, `--keep` and `--drop`
 
