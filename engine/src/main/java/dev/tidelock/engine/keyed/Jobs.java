@@ -109,7 +109,7 @@ final class Jobs implements Kind {
     private final Queue inlet;
     private final Queue results;
     private final Queue work;
-    private final ChunkCache cache;
+    private final DeepReader cache;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
@@ -141,7 +141,7 @@ final class Jobs implements Kind {
         inlet = table.queues.get(IN);
         results = table.queues.get(RESULT);
         work = table.queues.get(WORK);
-        cache = new ChunkCache(inlet, table.part);
+        cache = new DeepReader(inlet, table.part);
         table.cursor = Math.max(table.cursor, inlet.items.start());
         List<Job> all = table.store.rows().stream().map(this::restore).toList();
         all.stream()

@@ -10,21 +10,23 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a queue's items at any index, for {@link Jobs}, which passes some over. The queue's own read-ahead covers only its front. */
-final class ChunkCache {
+final class DeepReader {
     /** One each for the scan, the oldest ready job and the oldest that was passed over. */
     private static final int CHUNKS_KEPT = 3;
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Chunks may be joined, so the index of the first item does not tell one from its successor. */
+    private record Place(long origin, int count) {}
+
     private final Queue queue;
     private final LivePart part;
 
-    /** By the index of each chunk's first item, the last to be used last. */
-    private final SequencedMap<Long, List<Value>> chunks = new LinkedHashMap<>();
+    private final SequencedMap<Place, List<Value>> leastRecentFirst = new LinkedHashMap<>(CHUNKS_KEPT, 1, true);
 
     private boolean reading;
 
-    ChunkCache(Queue queue, LivePart part) {
+    DeepReader(Queue queue, LivePart part) {
         this.queue = queue;
         this.part = part;
     }
@@ -39,9 +41,10 @@ final class ChunkCache {
         if (segment == null) {
             return queue.items.at(index);
         }
-        List<Value> values = chunks.get(segment.origin());
+        Place place = new Place(segment.origin(), segment.chunk().count());
+List<Value> values = leastRecentFirst.get(place);
         if (values != null) {
-            chunks.putLast(segment.origin(), values);
+            
             return values.get((int) (index - segment.origin()));
         }
         if (!reading) {
@@ -51,7 +54,7 @@ final class ChunkCache {
                     .chunks()
                     .read(
                             segment.chunk(),
-                            loaded -> keep(segment.origin(), loaded),
+                            loaded -> keep(place, loaded),
                             () -> part.context.timers.after(RETRY_NANOS, this::endRead));
         }
         return null;
@@ -59,16 +62,15 @@ final class ChunkCache {
 
     /** Lets go of the chunks that have left the queue. */
     void trim() {
-        if (!chunks.isEmpty()) {
-            chunks.entrySet()
-                    .removeIf(chunk -> chunk.getKey() + chunk.getValue().size() <= queue.items.start());
+        if (!leastRecentFirst.isEmpty()) {
+ leastRecentFirst.keySet().removeIf(place -> place.origin() + place.count() <= queue.items.start());
         }
     }
 
-    private void keep(long origin, List<Value> values) {
-        chunks.putLast(origin, values);
-        if (chunks.size() > CHUNKS_KEPT) {
-            chunks.pollFirstEntry();
+    private void keep(Place place, List<Value> values) {
+        leastRecentFirst.put(place, values);
+        if (leastRecentFirst.size() > CHUNKS_KEPT) {
+            leastRecentFirst.pollFirstEntry();
         }
         endRead();
     }
