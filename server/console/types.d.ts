@@ -60,6 +60,7 @@ interface ConnectorLoad {
   takesPerSecond: number | null;
   bufferedItems: number | null;
   bufferedBytes: number | null;
+  deadLetters: number | null;
   fill: number | null;
   complete: boolean;
 }

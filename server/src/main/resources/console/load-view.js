@@ -37,7 +37,9 @@ export class LoadView {
     show(this.element, [
       make("div", "row", make("h2", "name", "Busiest"), this.#choice("By load", false), this.#choice("By fill", true)),
       make("div", "rankings", connectors(top, this.#byFill), servers(top, this.#byFill)),
+      deadLetters(top),
       moves(top),
+
     ]);
   }
 
@@ -93,6 +95,18 @@ function servers(top, byFill) {
     return row(make("strong", "name", server.id), text, size(server) / most);
   });
   return make("div", "card servers", make("h3", "", "Servers"), ...rows);
+}
+
+/** @param {Top} top */
+function deadLetters(top) {
+  const holders = top.connectors
+    .map(({ name, deadLetters }) => ({ name, count: deadLetters ?? 0 }))
+    .filter(({ count }) => count > 0)
+    .toSorted((left, right) => right.count - left.count);
+  const rows = firstRows(holders, LISTED, ({ name, count }) =>
+    make("div", "row", link(name), make("span", "tag warn", counted(count, "dead letter"))),
+  );
+  return rows.length > 0 && make("div", "card dead", make("h3", "", "Dead letters"), ...rows);
 }
 
 /** @param {Top} top */

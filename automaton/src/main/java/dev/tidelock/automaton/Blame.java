@@ -49,7 +49,7 @@ final class Blame {
     }
 
     Colouring.Failure assign(Evaluation failed) {
-        String cause = failed.failure().description();
+        var fault = new Step.Fault(failed.failure().expression, failed.failure().description());
         Provenance all = new Provenance(flow);
         failed.terms().forEach(term -> all.trace(failed.atom(), term, List.of()));
         BitSet suspects = items(all);
@@ -66,7 +66,7 @@ final class Blame {
                 && unproven.cardinality() <= 2
                 && !all.hasAlternatives
                 && blocksNothing(failed, other);
-        return new Colouring.Failure(blamed, cleared ? Circuit.NONE : other, cause);
+        return new Colouring.Failure(blamed, cleared ? Circuit.NONE : other, fault);
     }
 
     /** Whether the evaluation fails with every item behind the buffer's first too, so that setting that one aside would not help. */

@@ -46,7 +46,7 @@ final class Colouring {
      *
      * @param suspect if that is a put, and an acknowledged item may as well be at fault: its end. Otherwise none.
      */
-    record Failure(int origin, int suspect, String cause) {}
+    record Failure(int origin, int suspect, Step.Fault fault) {}
 
     private static final Mark EMPTY = new Mark();
 

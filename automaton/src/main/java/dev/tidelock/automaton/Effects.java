@@ -107,7 +107,7 @@ final class Effects {
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure = new Colouring.Failure(step.end(use), Circuit.NONE, whyTooLarge(flow, step));
+                var failure = new Colouring.Failure(step.end(use), Circuit.NONE, new Step.Fault("", whyTooLarge(flow, step)));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }
@@ -119,24 +119,25 @@ final class Effects {
     boolean setAside(Flow flow, Colouring.Failure failure, Step step) {
         int origin = failure.origin();
         if (circuit.end(origin).kind() != End.Kind.PUT) {
-            return moveToDeadLetters(flow, origin, step);
+            return moveToDeadLetters(flow, origin, failure.fault(), step);
         }
         int suspect = failure.suspect();
         if (suspect != Circuit.NONE
                 && strikes.isOut(suspect, flow.item(suspect), flow.item(origin))
-                && moveToDeadLetters(flow, suspect, step)) {
+                && moveToDeadLetters(flow, suspect, failure.fault(), step)) {
             return true;
         }
         remove(flow, origin, step);
-        step.refuse(failure.cause());
+        step.refuse(failure.fault().error());
         return true;
     }
 
-    private boolean moveToDeadLetters(Flow flow, int origin, Step step) {
+    private boolean moveToDeadLetters(Flow flow, int origin, Step.Fault fault, Step step) {
         remove(flow, origin, step);
         for (int end : deadLetterEnds) {
             if (flow.usable(end)) {
                 step.use(end, 0, flow.item(origin));
+step.blame(fault);
                 return true;
             }
         }

@@ -180,7 +180,7 @@ final class Explainer implements View {
         do {
             Colouring candidate = search.colouring;
             if (candidate.failure != null) {
-                objections.add(structure(candidate.failure.cause() + ", so the item is to be set aside"));
+                objections.add(structure(candidate.failure.fault().error() + ", so the item is to be set aside"));
                 int[] deadLetters = circuit.deadLetterEnds();
                 if (!search.flow.blame.isPut(candidate.failure.origin())
                         && IntStream.of(deadLetters).noneMatch(actual::usable)) {

@@ -7,8 +7,11 @@ final class ExpressionException extends Exception {
     private static final long serialVersionUID = 1;
     private static final int MAX_CHARACTERS = 300;
 
-    ExpressionException(String expression, String cause) {
+    final String expression;
+
+ExpressionException(String expression, String cause) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
+this.expression = expression;
     }
 
     String description() {

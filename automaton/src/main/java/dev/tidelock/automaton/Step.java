@@ -13,7 +13,10 @@ public final class Step {
     /** The most that a step's expressions may make, and that it may give to ends. It has to fit one log record. */
     public static final int MOST_BYTES = 64 << 20;
 
-    record Option(int end, Value item) {}
+    /** The source of an expression, and how it failed. */
+public record Fault(String expression, String error) {}
+
+record Option(int end, Value item) {}
 
     private int[] ends = new int[8];
     private int[] choices = new int[8];
@@ -27,6 +30,7 @@ public final class Step {
     private boolean wantsOptions;
     private boolean proposal;
     private @Nullable String refusal;
+private @Nullable Fault fault;
     private long mostGivenBytes = MOST_BYTES;
 
     /** Has later searches give ends less than {@link #MOST_BYTES} of computed values, since no more would fit. */
@@ -136,7 +140,10 @@ public final class Step {
         return refusal;
     }
 
-    void clear() {
+    /** If not null, the step moves the item of its first use to the dead letters, which are its second. */
+public @Nullable Fault fault() { return fault; }
+
+void clear() {
         Arrays.fill(values, 0, uses, null);
         uses = 0;
         reasons.clear();
@@ -145,6 +152,7 @@ public final class Step {
         partners.clear();
         partnerChoices.clear();
         refusal = null;
+fault = null;
     }
 
     void use(int end, int choice, @Nullable Value value) {
@@ -176,7 +184,9 @@ public final class Step {
         partnerChoices.add(choice);
     }
 
-    void refuse(String cause) {
+    void blame(Fault found) { fault = found; }
+
+void refuse(String cause) {
         refusal = cause;
     }
 }

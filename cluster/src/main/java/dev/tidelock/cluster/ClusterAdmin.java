@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
@@ -30,6 +31,12 @@ public interface ClusterAdmin {
     Undeploy.Reply undeploy(Undeploy request);
 
     Purge.Reply purge(Purge request);
+
+Dead.Page listDead(Dead.Listing request);
+
+Dead.Outcome retryDead(Dead.Choice request);
+
+Dead.Outcome dropDead(Dead.Choice request);
 
     /** Returns when the connector runs there. */
     Move.Reply move(Move request);

@@ -14,7 +14,7 @@ public record Explanation(int askShard, List<Cause> causes) {
         return new Explanation(
                 shard.applyAsInt(askShard),
                 causes.stream()
-                        .map(cause -> new Cause(cause.kind(), shard.applyAsInt(cause.shard()), cause.name()))
+                        .map(cause -> new Cause(cause.kind(), shard.applyAsInt(cause.shard()), cause.name(), cause.inside()))
                         .toList());
     }
 
@@ -23,8 +23,11 @@ public record Explanation(int askShard, List<Cause> causes) {
      *
      * @param shard where the cause lies
      * @param name of the port, buffer or cell; for {@code STRUCTURE}, the cause in words
+     * @param inside whether it lies in what a keyed buffer holds, so that no other end leads further
      */
-    public record Cause(Kind kind, int shard, String name) {}
+    public record Cause(Kind kind, int shard, String name, boolean inside) {
+public Cause(Kind kind, int shard, String name) { this(kind, shard, name, false); }
+}
 
     /** The kinds of cause. */
     public enum Kind {

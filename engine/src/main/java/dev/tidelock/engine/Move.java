@@ -1,5 +1,7 @@
 package dev.tidelock.engine;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import dev.tidelock.model.End;
 
 /**
@@ -10,14 +12,17 @@ import dev.tidelock.model.End;
  *     is the number of the first item that goes here, as {@link Stock#front} counts.
  * @param count of the buffer's items that go here
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
+  * @param letters sealed dead letters, whose items follow those
  */
-public record Move(End.Kind kind, String name, int end, long skip, long count, long total) {
+public record Move(End.Kind kind, String name, int end, long skip, long count, long total, List<ByteString> letters) {
     /** For a port that the new deployment lacks. Its stock is kept, and a later deployment can have it. */
     public static final int NO_END = -1;
 
     public static final long LATER = -1;
 
-    public static Move whole(Stock stock, int end) {
+    public Move(End.Kind kind, String name, int end, long skip, long count, long total) { this(kind, name, end, skip, count, total, List.of()); }
+
+public static Move whole(Stock stock, int end) {
         return new Move(stock.kind(), stock.name(), end, 0, stock.items(), stock.items());
     }
 }

@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.api.Dead;
+import dev.tidelock.cluster.shard.Letters;
+import dev.tidelock.cluster.catalog.Layout;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
@@ -147,7 +150,24 @@ public final class AdminDesk implements ClusterAdmin {
     }
 
     @Override
-    public Move.Reply move(Move request) {
+    public Dead.Page listDead(Dead.Listing request) {
+ Layout layout = lookFor(request.connector()).catalog().requireDeployed(request.connector()).layout();
+ return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Letters.HEAP_BYTES, () -> inspector.letters(layout).list(request));
+}
+
+@Override
+public Dead.Outcome retryDead(Dead.Choice request) { return release(Controller.DEAD_RETRY, request); }
+
+@Override
+public Dead.Outcome dropDead(Dead.Choice request) { return release(Controller.DEAD_DROP, request); }
+
+private Dead.Outcome release(Method<Dead.Choice, Dead.Outcome> method, Dead.Choice request) {
+ DeployCheck.requireName(request.connector());
+ return change(method, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
+}
+
+@Override
+public Move.Reply move(Move request) {
         DeployCheck.requireName(request.connector());
         return change(Controller.MOVE, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
     }

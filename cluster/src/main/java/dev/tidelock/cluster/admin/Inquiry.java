@@ -119,7 +119,7 @@ final class Inquiry {
     }
 
     private Optional<EndAt> farEnd(Explanation.Cause cause) {
-        Optional<Layout.BufferPlace> named = buffer(cause.name());
+        Optional<Layout.BufferPlace> named = cause.inside() ? Optional.empty() : buffer(cause.name());
         return switch (cause.kind()) {
             case BUFFER_FULL, OVER_LIMIT ->
                 named.map(buffer -> new EndAt(buffer.reader(), End.Kind.POP, buffer.name()));

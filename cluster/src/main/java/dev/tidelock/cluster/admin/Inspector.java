@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.shard.Letters;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tidelock.automaton.Keys;
@@ -129,7 +130,9 @@ final class Inspector {
                 unconfirmed);
     }
 
-    Describe.Reply describe(Catalog catalog, Deployment deployment, boolean unconfirmed) {
+    Letters letters(Layout layout) { return new Letters(leaderCalls, layout); }
+
+Describe.Reply describe(Catalog catalog, Deployment deployment, boolean unconfirmed) {
         Definition definition = definition(catalog, deployment.layout());
         Connector connector = definition.connector();
         // The plan names each part after the shard on which it was deployed.
@@ -234,7 +237,7 @@ final class Inspector {
     }
 
     private static Inspect.Item shown(Queries.Item item, boolean asText) {
-        return new Inspect.Item(asText ? Json.write(item.json()).toStringUtf8() : item.json(), item.opaque());
+        return new Inspect.Item(item.json(asText), item.opaque());
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */

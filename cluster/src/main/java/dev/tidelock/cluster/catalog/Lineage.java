@@ -13,7 +13,7 @@ import java.util.Objects;
  * @param metFewer items that have not met an expression which this connector has beside the way to their place
  * @param wentElsewhere items that one of {@code formerReaders} may have had already
  * @param formerReaders take ports that are gone, or have lost a writer
- * @param dropped how many items the change dropped, as its {@link Overrides} said
+ * @param dropped how many items the change dropped, or took from the dead letters, as its {@link Overrides} said
  */
 public record Lineage(
         List<String> stranded,

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import java.util.Objects;
 import com.google.common.base.Splitter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,13 +13,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keep buffers and cells whose items are kept though they may end otherwise. {@code OLD=NEW} also says where they go.
  * @param drop those whose items are dropped
- * @param purge the id of the call, if the change is made only to drop them
+ * @param purge the id of the call, if the change is made only to drop them, or for the letters
+ * @param letters the dead letters that leave
  */
 public record Overrides(
-        List<String> keep, List<String> drop, @Nullable String purge) {
+        List<String> keep, List<String> drop, @Nullable String purge, List<Letter> letters) {
     public static final Overrides NONE = new Overrides(List.of(), List.of(), null);
 
-    /** By the old name of each that is kept, its new one. */
+    /**
+ * A dead letter, by its place in the deployment that is changed.
+ *
+ * @param origin the buffer to which it goes back, or null if it is dropped
+ * @param sealed in base 64, if it goes back. The shard that sends it may have it only on disk, which a change never reads.
+ */
+public record Letter(long deployment, String buffer, long number, @Nullable String origin, String sealed) {}
+
+public Overrides { letters = Objects.requireNonNullElse(letters, List.of()); }
+
+public Overrides(List<String> keep, List<String> drop, @Nullable String purge) { this(keep, drop, purge, List.of()); }
+
+/** By the old name of each that is kept, its new one. */
     public Map<String, String> heirs() {
         Map<String, String> heirs = new LinkedHashMap<>();
         for (String entry : keep) {

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.api.Dead;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -72,7 +73,9 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
-    public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
+    public static final Method<Dead.Choice, Dead.Outcome> DEAD_RETRY = new Method<>("dead-retry", Dead.Choice.class, Dead.Outcome.class);
+public static final Method<Dead.Choice, Dead.Outcome> DEAD_DROP = new Method<>("dead-drop", Dead.Choice.class, Dead.Outcome.class);
+public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
     public static final Method<Move, Move.Reply> MOVE = new Method<>("move", Move.class, Move.Reply.class);
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
     public static final Method<Balance, Balance.Reply> BALANCE =
@@ -171,6 +174,9 @@ public final class Controller implements Copy.CatalogDuty {
                 PURGE,
                 request -> Subject.connector(request.connector()),
                 (term, request, id) -> term.deployer().purge(request, id));
+for (var method : List.of(DEAD_RETRY, DEAD_DROP)) {
+serveChange(method, request -> Subject.connector(request.connector()), (term, request, id) -> term.deployer().release(request, method.equals(DEAD_RETRY), id));
+}
         serveChange(
                 MOVE,
                 request -> Subject.connector(request.connector()),

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.api.Dead;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import dev.tidelock.cluster.ClusterException;
@@ -243,15 +244,38 @@ final class Deployer {
                 var _ = rollouts.glance(name, running);
                 placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
             }
-            long dropped = Objects.requireNonNull(
-                            writer.committed().requireDeployed(name).layout().lineage())
-                    .dropped();
+            long dropped = dropped(name);
             LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
             return new Purge.Reply(name, request.buffer(), dropped);
         });
     }
 
-    private static void requirePurgeable(Layout running, Purge request) {
+    /** Each run of letters takes a change, as a purge does. A repeat is harmless, since an item that fails again gets a new id. */
+Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
+    String name = request.connector();
+    return whenSettled(name, () -> {
+        var chosen = new ChosenLetters(request.ids(), retry);
+        long done = 0;
+        while (true) {
+            Layout running = writer.committed().requireDeployed(name).layout();
+            List<Overrides.Letter> letters = chosen.next(running.id(), rollouts.letters(running));
+            if (letters.isEmpty()) {
+                LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
+                return chosen.outcome(done);
+            }
+            rollouts.settle(name);
+            var _ = rollouts.glance(name, running);
+            placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters));
+            done += dropped(name);
+        }
+    });
+}
+
+private long dropped(String name) {
+    return Objects.requireNonNull(writer.committed().requireDeployed(name).layout().lineage()).dropped();
+}
+
+private static void requirePurgeable(Layout running, Purge request) {
         String buffer = request.buffer();
         List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
         if (!buffers.contains(buffer)) {

@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.control;
 
+import com.google.protobuf.ByteString;
+import java.util.Base64;
+import dev.tidelock.model.Buffer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -113,8 +116,16 @@ public final class Inheritance {
 
     private record Target(int shard, int end) {}
 
-    /** Of a buffer's items, those that go to the same new buffer. */
-    private record Slice(Found from, long skip, long count) {}
+    /** Of a buffer's items, those that go to the same new buffer, and after them some of its dead letters, which are opened. */
+    private record Slice(Found from, long skip, long count, List<ByteString> letters) {
+        Slice(Found from, long skip, long count) { this(from, skip, count, List.of()); }
+
+        long placeOf(Overrides.Letter letter) { return letter.number() - from.stock().front() - skip; }
+
+        boolean has(Overrides.Letter letter) {
+            return from.stock().name().equals(letter.buffer()) && placeOf(letter) >= 0 && placeOf(letter) < count;
+        }
+    }
 
     /** A buffer that is filled from several shards takes one leg for each, to keep its order. */
     private record Leg(int number, int source) {}
@@ -143,7 +154,10 @@ public final class Inheritance {
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
                     requireNonNull(layout.lineage()),
                     after.overrides());
-        } else {
+Map<String, Buffer> buffers = after.buffers();
+after.overrides().letters().stream().filter(letter -> letter.deployment() == layout.id()).forEach(letter -> release(letter, buffers));
+slices.forEach(this::fill);
+} else {
             drop(after.overrides().drop());
         }
         undelivered(Found.stocks(List.copyOf(unassigned.values())), layout)
@@ -276,7 +290,42 @@ public final class Inheritance {
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
-        slices.forEach(this::fill);
+    }
+
+    /** Drops a dead letter, or moves it to the tail of its fifo. It stays if that is full or gone. */
+    private void release(Overrides.Letter letter, Map<String, Buffer> buffers) {
+        if (letter.origin() == null) {
+            dropped += cutOut(letter) == null ? 0 : 1;
+            return;
+        }
+        Buffer origin = buffers.get(letter.origin());
+        List<Slice> filling = slices.get(letter.origin());
+        if (origin == null || origin.keyed() != null || filling == null || total(filling) >= origin.capacity()) {
+            return;
+        }
+        Found from = cutOut(letter);
+        if (from != null) {
+            filling.add(new Slice(from, 0, 0, List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.sealed())))));
+            dropped++;
+        }
+    }
+
+    /** Returns the stock that had it, or null if it has been taken meanwhile. */
+    private @Nullable Found cutOut(Overrides.Letter letter) {
+        for (List<Slice> filling : Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values()) {
+            int index = Iterables.indexOf(filling, slice -> slice.has(letter));
+            if (index >= 0) {
+                Slice slice = filling.remove(index);
+                long place = slice.placeOf(letter);
+                filling.addAll(index, Stream.of(new Slice(slice.from(), slice.skip(), place), new Slice(slice.from(), slice.skip() + place + 1, slice.count() - place - 1)).filter(rest -> rest.count() > 0).toList());
+                return slice.from();
+            }
+        }
+        return null;
+    }
+
+    private static long total(List<Slice> filling) {
+        return filling.stream().mapToLong(slice -> slice.count() + slice.letters().size()).sum();
     }
 
     @CanIgnoreReturnValue
@@ -344,7 +393,7 @@ public final class Inheritance {
 
     private void fill(String buffer, List<Slice> filling) {
         Target target = target(End.Kind.POP, buffer);
-        long total = filling.stream().mapToLong(Slice::count).sum();
+        long total = total(filling);
         int leg = 0;
         for (int index = 0; index < filling.size(); index++) {
             Slice slice = filling.get(index);
@@ -356,7 +405,7 @@ public final class Inheritance {
             Stock from = slice.from().stock();
             long skip = slice.skip() + (from.kind() == End.Kind.PUSH ? from.front() : 0);
             Move move = new Move(
-                    from.kind(), from.name(), target.end(), skip, slice.count(), index == 0 ? total : Move.LATER);
+                    from.kind(), from.name(), target.end(), skip, slice.count(), index == 0 ? total : Move.LATER, slice.letters());
             send(target.shard(), leg, slice.from(), move);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -66,7 +67,9 @@ final class Rollouts {
         }
     }
 
-    boolean isStranded(String name) {
+    Letters letters(Layout layout) { return new Letters(leaders, layout); }
+
+boolean isStranded(String name) {
         Running running = latest.get(name);
         return running != null
                 && !running.result().isDone()

@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.model.DeadLetter;
+import com.google.common.collect.Lists;
+import dev.tidelock.model.Json;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
@@ -58,7 +61,14 @@ public final class Queries {
     public record Items(List<Item> all) {}
 
     /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
-    public record Item(String json, boolean opaque) {}
+    public record Item(String json, boolean opaque) {
+static Item of(Value value) {
+ return new Item(value.opaque() ? "{\"base64\":\"" + Base64.getEncoder().encodeToString(value.bytes().toByteArray()) + "\"}" : value.toString(), value.opaque());
+}
+
+/** For {@code asText}, see {@link dev.tidelock.cluster.api.Inspect}. */
+public String json(boolean asText) { return asText ? Json.write(json).toStringUtf8() : json; }
+}
 
     /** Asks the shard of {@code part} about an end that lies at {@code place}. */
     public record WhyOf(PartOf part, Layout.Place place, End.Kind kind, String name) {}
@@ -110,7 +120,8 @@ public final class Queries {
     public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
     public static final Method<PartOf, Streams> STREAMS = new Method<>("streams", PartOf.class, Streams.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
-    public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
+    public static final Method<Letters.From, Letters.Run> LETTERS = new Method<>("letters", Letters.From.class, Letters.Run.class);
+public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
 
     /** The request says whether fills are wanted. */
     public static final Method<Boolean, Survey> SURVEY = new Method<>("survey", Boolean.class, Survey.class);
@@ -132,6 +143,7 @@ public final class Queries {
                         PATIENCE,
                         (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
         calls.serve(ITEMS, this::items);
+calls.serve(LETTERS, this::letters);
         calls.serve(
                 WHY,
                 of -> look(
@@ -196,8 +208,18 @@ public final class Queries {
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "buffer " + of.buffer() + " has left shard " + part.shard());
         }
-        return texts(of.bytes(), values);
-    }
+        boolean sealed = Layout.BufferPlace.isForDeadLetters(of.buffer());
+return texts(of.bytes(), sealed ? Lists.transform(values, value -> DeadLetter.open(value).item()) : values);
+}
+
+private Letters.Run letters(Letters.From from) {
+    PartOf part = from.part();
+    return Letters.Run.of(look(part.shard(), PATIENCE, (admin, done) -> {
+        if (!admin.page(part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
+            done.completeExceptionally(Waiting.unavailable("the dead letters have left shard " + part.shard()));
+        }
+    }));
+}
 
     private static Items texts(long room, List<Value> values) {
         List<Item> texts = new ArrayList<>();
@@ -208,14 +230,10 @@ public final class Queries {
             if (room < 0) {
                 break;
             }
-            String json = value.opaque()
-                    ? "{\"base64\":\""
-                            + Base64.getEncoder().encodeToString(value.bytes().toByteArray()) + "\"}"
-                    : value.toString();
-            texts.add(new Item(json, value.opaque()));
-            bytes += json.length();
-        }
-        return new Items(texts);
+            texts.add(Item.of(value));
+bytes += texts.getLast().json().length();
+}
+return new Items(texts);
     }
 
     /** A look that throws has changed nothing, so it fails alone and the term goes on. */

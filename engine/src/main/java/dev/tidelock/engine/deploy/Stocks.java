@@ -1,5 +1,6 @@
 package dev.tidelock.engine.deploy;
 
+import dev.tidelock.model.DeadLetter;
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
@@ -199,7 +200,8 @@ public final class Stocks {
     private static Iterable<Effect> items(Items items, long first, Move move) {
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
-                items.describe(move.end(), first, first + move.count()));
+                items.describe(move.end(), first, first + move.count()),
+ move.letters().stream().map(sealed -> new Effect.Append(move.end(), DeadLetter.open(new Value(sealed, true)).item())).toList());
     }
 
     /**

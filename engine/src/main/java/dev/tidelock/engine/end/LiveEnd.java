@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.model.Connector;
 import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
@@ -23,6 +24,7 @@ public abstract class LiveEnd {
     public final End definition;
     public final Region region;
     public final Piece piece;
+public final boolean opensLetters;
 
     /** Its number in its fragment. */
     public final int index;
@@ -94,6 +96,7 @@ public abstract class LiveEnd {
         this.definition = definition;
         this.region = region;
         this.piece = piece;
+this.opensLetters = definition.kind() == End.Kind.TAKE && definition.name().equals(Connector.DEAD_LETTER);
         this.index = index;
         this.holder = piece.shard();
         this.usage = new Usage(region.context.ticket());

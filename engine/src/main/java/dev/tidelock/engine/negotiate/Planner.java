@@ -1,5 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.model.DeadLetter;
+import org.jspecify.annotations.Nullable;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
@@ -124,10 +126,24 @@ final class Planner {
         holds.clear();
     }
 
-    private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
+    /** The automaton knows dead letters only as items. They are sealed on their way into their buffer, and opened at their port. */
+private static @Nullable Value value(View view, int use, long stepId) {
+    Step step = view.finder.step;
+    LiveEnd end = view.end(step.end(use));
+    Value value = step.value(use);
+    Step.Fault fault = step.fault();
+    if (value != null && fault != null && use > 0) {
+        String origin = view.end(step.end(0)).definition.name();
+        long now = end.region.context.epochMillis();
+        return new DeadLetter(value, new DeadLetter.Cause(origin, fault.expression(), fault.error(), now, stepId)).seal();
+    }
+    return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;
+}
+
+private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
         Step step = view.finder.step;
         LiveEnd end = view.end(step.end(use));
-        Value value = step.value(use);
+        Value value = value(view, use, stepId);
         boolean optional = step.optionalItem(step.end(use)) != null;
         if (end.kind().sink() && end instanceof OwnEnd own) {
             return inRound && !end.definition.lossy() && !(optional && end.reserved == 0)

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.engine.store.KeyedStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Obstacle;
@@ -133,7 +134,8 @@ final class Inspection {
     }
 
     private static Explanation.Cause cause(LiveEnd end) {
-        return new Explanation.Cause(causeKind(end), end.piece.shard(), end.definition.name());
+        KeyedStore keyed = end instanceof OwnEnd own ? own.store.keyed() : null;
+return new Explanation.Cause(causeKind(end), end.piece.shard(), end.definition.name(), keyed != null && keyed.held() > 0);
     }
 
     private static Explanation.Kind causeKind(LiveEnd end) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Collects the first items that a buffer has now, for {@link Parts#items}. It gives fewer if they are large, or a read fails. */
+/** Collects a run of the items that a buffer has now, for {@link Parts#items}. It gives fewer if they are large, or a read fails. */
 final class Peek {
     private static final long MOST_READ_BYTES = 8 << 20;
 
@@ -21,10 +21,10 @@ final class Peek {
     private final List<Value> found = new ArrayList<>();
     private long readBytes;
 
-    Peek(Context context, Items items, int limit, Consumer<List<Value>> saved) {
+    Peek(Context context, Items items, long from, int limit, Consumer<List<Value>> saved) {
         this.context = context;
         this.saved = saved;
-        Iterables.addAll(rest, items.describe(0, items.start(), Math.min(items.end(), items.start() + limit)));
+        Iterables.addAll(rest, items.describe(0, from, Math.min(items.end(), from + limit)));
     }
 
     void collect() {

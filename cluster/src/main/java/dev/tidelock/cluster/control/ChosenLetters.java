@@ -1,0 +1,48 @@
+package dev.tidelock.cluster.control;
+
+import dev.tidelock.model.DeadLetter;
+import dev.tidelock.cluster.api.Dead;
+import dev.tidelock.cluster.shard.Letters;
+import dev.tidelock.cluster.catalog.Overrides;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+/** Finds the dead letters that an operator has named. */
+final class ChosenLetters {
+    private final Set<String> sought;
+    private final int count;
+    private final boolean retry;
+
+    ChosenLetters(List<String> ids, boolean retry) {
+        this.sought = new LinkedHashSet<>(ids);
+        this.count = sought.size();
+        this.retry = retry;
+    }
+
+    /** Those of the first run that has any which were not found before. Empty at the end. */
+    List<Overrides.Letter> next(long deployment, Letters letters) {
+        List<Overrides.Letter> found = new ArrayList<>();
+        while (found.isEmpty() && !sought.isEmpty() && letters.hasMore()) {
+            String buffer = letters.buffer();
+            for (Letters.Sealed letter : letters.next()) {
+                if (!sought.remove(letter.id())) {
+                    continue;
+                }
+                DeadLetter.Cause cause = letter.open().cause();
+                if (!retry) {
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), null, ""));
+                } else if (cause != null && !letter.omitted()) {
+                    String sealed = Base64.getEncoder().encodeToString(letter.bytes().toByteArray());
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), cause.buffer(), sealed));
+                }
+            }
+        }
+        return found;
+    }
+
+    Dead.Outcome outcome(long done) {
+        return new Dead.Outcome(done, count - sought.size() - done, List.copyOf(sought));
+    }
+}
