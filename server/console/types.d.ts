@@ -101,6 +101,7 @@ interface Channel {
 }
 
 interface End {
+  node: number;
   kind: string;
   name: string;
   node: number;

@@ -99,6 +99,19 @@ describe("what the console says", { timeout: 600_000 }, () => {
       await page.getByText("3 items").waitFor();
       assert.equal(await rows.count(), 1);
     });
+    await visit(browser, cluster.url, (page) => page.locator(".card.dead", { hasText: "3 dead letters" }).waitFor());
+  });
+
+  it("draws a join, and lists its open groups", async () => {
+    const treo = 'import reo.join; pairs(a, b, out, late) { join<"value.id", "1h", 9>(a, b, out, late) }';
+    await cluster.deploy("pairs", treo);
+    await cluster.post("put", { port: "pairs/b", client: "w", seq: 1, value: { id: "lonely" } });
+    await visit(browser, `${cluster.url}/#connector=pairs`, async (page) => {
+      const rows = page.locator(".buffers button", { hasText: "out" });
+      await rows.click();
+      await page.getByText('"key":"lonely"').first().waitFor();
+      assert.equal(await rows.count(), 1);
+    });
   });
 
   it("shows refused puts with their cause, and not as steps", async () => {

@@ -37,9 +37,8 @@ export class LoadView {
     show(this.element, [
       make("div", "row", make("h2", "name", "Busiest"), this.#choice("By load", false), this.#choice("By fill", true)),
       make("div", "rankings", connectors(top, this.#byFill), servers(top, this.#byFill)),
-      deadLetters(top),
+      ...deadLetters(top),
       moves(top),
-
     ]);
   }
 
@@ -106,7 +105,7 @@ function deadLetters(top) {
   const rows = firstRows(holders, LISTED, ({ name, count }) =>
     make("div", "row", link(name), make("span", "tag warn", counted(count, "dead letter"))),
   );
-  return rows.length > 0 && make("div", "card dead", make("h3", "", "Dead letters"), ...rows);
+  return rows.length === 0 ? [] : [make("div", "card dead", make("h3", "", "Dead letters"), ...rows)];
 }
 
 /** @param {Top} top */
