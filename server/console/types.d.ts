@@ -101,7 +101,6 @@ interface Channel {
 }
 
 interface End {
-  node: number;
   kind: string;
   name: string;
   node: number;

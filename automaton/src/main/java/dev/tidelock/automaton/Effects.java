@@ -107,7 +107,8 @@ final class Effects {
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure = new Colouring.Failure(step.end(use), Circuit.NONE, new Step.Fault("", whyTooLarge(flow, step)));
+                var failure =
+                        new Colouring.Failure(step.end(use), Circuit.NONE, new Step.Fault("", whyTooLarge(flow, step)));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }
@@ -137,7 +138,7 @@ final class Effects {
         for (int end : deadLetterEnds) {
             if (flow.usable(end)) {
                 step.use(end, 0, flow.item(origin));
-step.blame(fault);
+                step.blame(fault);
                 return true;
             }
         }

@@ -9,9 +9,9 @@ final class ExpressionException extends Exception {
 
     final String expression;
 
-ExpressionException(String expression, String cause) {
+    ExpressionException(String expression, String cause) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
-this.expression = expression;
+        this.expression = expression;
     }
 
     String description() {

@@ -14,9 +14,9 @@ public final class Step {
     public static final int MOST_BYTES = 64 << 20;
 
     /** The source of an expression, and how it failed. */
-public record Fault(String expression, String error) {}
+    public record Fault(String expression, String error) {}
 
-record Option(int end, Value item) {}
+    record Option(int end, Value item) {}
 
     private int[] ends = new int[8];
     private int[] choices = new int[8];
@@ -30,7 +30,7 @@ record Option(int end, Value item) {}
     private boolean wantsOptions;
     private boolean proposal;
     private @Nullable String refusal;
-private @Nullable Fault fault;
+    private @Nullable Fault fault;
     private long mostGivenBytes = MOST_BYTES;
 
     /** Has later searches give ends less than {@link #MOST_BYTES} of computed values, since no more would fit. */
@@ -141,9 +141,11 @@ private @Nullable Fault fault;
     }
 
     /** If not null, the step moves the item of its first use to the dead letters, which are its second. */
-public @Nullable Fault fault() { return fault; }
+    public @Nullable Fault fault() {
+        return fault;
+    }
 
-void clear() {
+    void clear() {
         Arrays.fill(values, 0, uses, null);
         uses = 0;
         reasons.clear();
@@ -152,7 +154,7 @@ void clear() {
         partners.clear();
         partnerChoices.clear();
         refusal = null;
-fault = null;
+        fault = null;
     }
 
     void use(int end, int choice, @Nullable Value value) {
@@ -184,9 +186,11 @@ fault = null;
         partnerChoices.add(choice);
     }
 
-    void blame(Fault found) { fault = found; }
+    void blame(Fault found) {
+        fault = found;
+    }
 
-void refuse(String cause) {
+    void refuse(String cause) {
         refusal = cause;
     }
 }

@@ -131,7 +131,7 @@ class ArchitectureTest {
                 .as("who asks for the time of day, which only dates items for reports")
                 .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "."
                         + access.getOrigin().getName())
-                .containsOnly("Context.epochMillis", "AgeWatch.look", "BufferEnd.oldestAgeMillis");
+                .containsOnly("Context.epochMillis", "AgeWatch.look", "BufferEnd.oldestAgeMillis", "Planner.value");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
                 .extracting(JavaMethod::getName)

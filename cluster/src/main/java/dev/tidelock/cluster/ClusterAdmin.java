@@ -1,7 +1,7 @@
 package dev.tidelock.cluster;
 
-import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
@@ -32,11 +32,11 @@ public interface ClusterAdmin {
 
     Purge.Reply purge(Purge request);
 
-Dead.Page listDead(Dead.Listing request);
+    Dead.Page listDead(Dead.Listing request);
 
-Dead.Outcome retryDead(Dead.Choice request);
+    Dead.Outcome retryDead(Dead.Choice request);
 
-Dead.Outcome dropDead(Dead.Choice request);
+    Dead.Outcome dropDead(Dead.Choice request);
 
     /** Returns when the connector runs there. */
     Move.Reply move(Move request);

@@ -134,12 +134,12 @@ public interface Admin {
     void items(long deployment, String buffer, @Nullable String key, int limit, Consumer<List<Value>> saved);
 
     /** A run of a fifo's items, and the numbers of its first and of the buffer's next, as {@link Stock#front} counts. */
-record Page(long first, List<Value> items, long end) {}
+    record Page(long first, List<Value> items, long end) {}
 
-/** Lists a fifo's items from that number on, or from its oldest. Returns false if its reading end is not here. */
-boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved);
+    /** Lists a fifo's items from that number on, or from its oldest. Returns false if its reading end is not here. */
+    boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved);
 
-/** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
+    /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 
     /** Where to listen to the steps that this shard decides for the deployment. Null if it has no part here. */

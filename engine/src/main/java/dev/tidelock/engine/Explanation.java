@@ -14,7 +14,8 @@ public record Explanation(int askShard, List<Cause> causes) {
         return new Explanation(
                 shard.applyAsInt(askShard),
                 causes.stream()
-                        .map(cause -> new Cause(cause.kind(), shard.applyAsInt(cause.shard()), cause.name(), cause.inside()))
+                        .map(cause ->
+                                new Cause(cause.kind(), shard.applyAsInt(cause.shard()), cause.name(), cause.inside()))
                         .toList());
     }
 
@@ -26,8 +27,10 @@ public record Explanation(int askShard, List<Cause> causes) {
      * @param inside whether it lies in what a keyed buffer holds, so that no other end leads further
      */
     public record Cause(Kind kind, int shard, String name, boolean inside) {
-public Cause(Kind kind, int shard, String name) { this(kind, shard, name, false); }
-}
+        public Cause(Kind kind, int shard, String name) {
+            this(kind, shard, name, false);
+        }
+    }
 
     /** The kinds of cause. */
     public enum Kind {

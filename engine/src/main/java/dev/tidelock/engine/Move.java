@@ -1,8 +1,8 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import dev.tidelock.model.End;
+import java.util.List;
 
 /**
  * Sends a {@link Stock}, or a run of a buffer's items, to an end of the next deployment.
@@ -12,7 +12,7 @@ import dev.tidelock.model.End;
  *     is the number of the first item that goes here, as {@link Stock#front} counts.
  * @param count of the buffer's items that go here
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
-  * @param letters sealed dead letters, whose items follow those
+ * @param letters sealed dead letters, whose items follow those
  */
 public record Move(End.Kind kind, String name, int end, long skip, long count, long total, List<ByteString> letters) {
     /** For a port that the new deployment lacks. Its stock is kept, and a later deployment can have it. */
@@ -20,9 +20,11 @@ public record Move(End.Kind kind, String name, int end, long skip, long count, l
 
     public static final long LATER = -1;
 
-    public Move(End.Kind kind, String name, int end, long skip, long count, long total) { this(kind, name, end, skip, count, total, List.of()); }
+    public Move(End.Kind kind, String name, int end, long skip, long count, long total) {
+        this(kind, name, end, skip, count, total, List.of());
+    }
 
-public static Move whole(Stock stock, int end) {
+    public static Move whole(Stock stock, int end) {
         return new Move(stock.kind(), stock.name(), end, 0, stock.items(), stock.items());
     }
 }

@@ -1,10 +1,11 @@
 package dev.tidelock.model;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An item that an expression failed on, with the cause. It lies {@linkplain #seal sealed} in its buffer, as one opaque item, so
  * logs, chunks, moves and backups need not know of causes.
@@ -22,21 +23,22 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
      */
     public record Cause(String buffer, String expression, String error, long epochMillis, long step) {}
 
-    public static DeadLetter open(Value sealed) {
-        ByteString bytes = sealed.bytes();
-        if (!sealed.opaque() || !bytes.startsWith(MAGIC)) {
-            return new DeadLetter(sealed, null);
+    public static DeadLetter open(Value stored) {
+        ByteString bytes = stored.bytes();
+        if (!stored.opaque() || !bytes.startsWith(MAGIC)) {
+            return new DeadLetter(stored, null);
         }
         int start = MAGIC.size() + 1 + Integer.BYTES;
         ByteBuffer head = bytes.substring(MAGIC.size(), start).asReadOnlyByteBuffer();
         boolean opaque = head.get() != 0;
         int end = start + head.getInt();
-        return new DeadLetter(Value.copyOf(bytes.substring(end), opaque), Json.read(bytes.substring(start, end), Cause.class));
+        return new DeadLetter(
+                Value.copyOf(bytes.substring(end), opaque), Json.read(bytes.substring(start, end), Cause.class));
     }
 
     /** It stays the same for as long as the letter does. */
-    public static String id(Value sealed) {
-        return HexFormat.of().toHexDigits(sealed.fingerprint());
+    public static String id(Value stored) {
+        return HexFormat.of().toHexDigits(stored.fingerprint());
     }
 
     public Value seal() {
@@ -44,7 +46,10 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
             return item;
         }
         ByteString text = Json.write(cause);
-        ByteBuffer head = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) (item.opaque() ? 1 : 0)).putInt(text.size());
-        return Value.copyOf(ByteString.copyFrom(List.of(MAGIC, ByteString.copyFrom(head.flip()), text, item.bytes())), true);
+        ByteBuffer head = ByteBuffer.allocate(1 + Integer.BYTES)
+                .put((byte) (item.opaque() ? 1 : 0))
+                .putInt(text.size());
+        return Value.copyOf(
+                ByteString.copyFrom(List.of(MAGIC, ByteString.copyFrom(head.flip()), text, item.bytes())), true);
     }
 }

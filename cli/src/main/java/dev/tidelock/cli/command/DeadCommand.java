@@ -1,20 +1,28 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.backup.Transfers;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.cluster.api.Dead;
-import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.tidelock.cli.Failure;
-@Command(name = "dead", header = {"List, retry or drop the items on which an expression failed.", "", "  tidelock dead list orders", "  tidelock dead retry orders --all"})
+
+@Command(
+        name = "dead",
+        header = {
+            "List, retry or drop the items on which an expression failed.",
+            "",
+            "  tidelock dead list orders",
+            "  tidelock dead retry orders --all"
+        })
 final class DeadCommand {
     /** They must fit in one request. */
     private static final int IDS_IN_A_CALL = 2000;
@@ -34,25 +42,45 @@ final class DeadCommand {
         boolean all;
     }
 
-    @Command(name = "list", header = {"List every dead letter, with its cause.", "", "  tidelock dead list orders"})
-    void list(@Parameters(paramLabel = "CONNECTOR", description = "The connector.") String connector, @Mixin ClusterOption cluster, @Mixin Output output) {
+    @Command(
+            name = "list",
+            header = {"List every dead letter, with its cause.", "", "  tidelock dead list orders"})
+    void list(
+            @Parameters(paramLabel = "CONNECTOR", description = "The connector.") String connector,
+            @Mixin ClusterOption cluster,
+            @Mixin Output output) {
         try (Tidelock connection = cluster.connect()) {
             List<Dead.Letter> letters = read(ClusterOption.admin(connection), connector, letter -> letter);
             output.report(Map.of("letters", letters), () -> {
                 Output.line(Output.count(letters.size(), "dead letter") + ".");
                 Output.table("ID,AT,BUFFER,VALUE,ERROR", letters, letter -> new Object[] {
-                    letter.id(), letter.at(), letter.buffer(), letter.omitted() ? "(too large)" : Ascii.truncate(Output.oneLine(letter.value()), CHARACTERS_SHOWN, "..."), letter.error()});
+                    letter.id(),
+                    letter.at(),
+                    letter.buffer(),
+                    letter.omitted()
+                            ? "(too large)"
+                            : Ascii.truncate(Output.oneLine(letter.value()), CHARACTERS_SHOWN, "..."),
+                    letter.error()
+                });
             });
         }
     }
 
-    @Command(name = "retry", header = {"Move dead letters to the tail of the fifo that they came from.", "", "  tidelock dead retry orders --all"},
-        description = "A letter stays if that fifo is full or gone.")
+    @Command(
+            name = "retry",
+            header = {
+                "Move dead letters to the tail of the fifo that they came from.",
+                "",
+                "  tidelock dead retry orders --all"
+            },
+            description = "A letter stays if that fifo is full or gone.")
     void retry(@Mixin Choice choice, @Mixin ClusterOption cluster, @Mixin Output output) {
         release("dead-retry", "Retried", choice, cluster, output);
     }
 
-    @Command(name = "drop", header = {"Drop dead letters.", "", "  tidelock dead drop orders 5f0c3a9e1b7d2c41"})
+    @Command(
+            name = "drop",
+            header = {"Drop dead letters.", "", "  tidelock dead drop orders 5f0c3a9e1b7d2c41"})
     void drop(@Mixin Choice choice, @Mixin ClusterOption cluster, @Mixin Output output) {
         release("dead-drop", "Dropped", choice, cluster, output);
     }
@@ -77,7 +105,8 @@ final class DeadCommand {
         var total = new Dead.Outcome(done, stayed, unknown);
         output.report(total, () -> Output.line(verb + " " + Output.count(total.done(), "dead letter") + "."));
         if (stayed > 0) {
-            throw Failure.refused(Output.count(stayed, "letter") + " stayed: a letter can go back only to a fifo that is still there and has room");
+            throw Failure.refused(Output.count(stayed, "letter")
+                    + " stayed: a letter can go back only to a fifo that is still there and has room");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));

@@ -41,7 +41,7 @@ public final class RootCommand {
             DeployCommand.class,
             UndeployCommand.class,
             PurgeCommand.class,
-DeadCommand.class,
+            DeadCommand.class,
             MoveCommand.class,
             PutCommand.class,
             TakeCommand.class,

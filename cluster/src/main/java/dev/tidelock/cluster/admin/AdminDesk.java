@@ -1,8 +1,5 @@
 package dev.tidelock.cluster.admin;
 
-import dev.tidelock.cluster.api.Dead;
-import dev.tidelock.cluster.shard.Letters;
-import dev.tidelock.cluster.catalog.Layout;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
@@ -10,6 +7,7 @@ import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
@@ -25,6 +23,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Adoption;
@@ -44,6 +43,7 @@ import dev.tidelock.cluster.shard.ChunkTransfers;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.Letters;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -151,23 +151,33 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public Dead.Page listDead(Dead.Listing request) {
- Layout layout = lookFor(request.connector()).catalog().requireDeployed(request.connector()).layout();
- return MemoryPlan.OF_PROCESS.work.run(WorkPool.Task.QUESTION, Letters.HEAP_BYTES, () -> inspector.letters(layout).list(request));
-}
+        Layout layout = lookFor(request.connector())
+                .catalog()
+                .requireDeployed(request.connector())
+                .layout();
+        return MemoryPlan.OF_PROCESS.work.run(
+                WorkPool.Task.QUESTION,
+                Letters.HEAP_BYTES,
+                () -> inspector.letters(layout).list(request));
+    }
 
-@Override
-public Dead.Outcome retryDead(Dead.Choice request) { return release(Controller.DEAD_RETRY, request); }
+    @Override
+    public Dead.Outcome retryDead(Dead.Choice request) {
+        return release(Controller.DEAD_RETRY, request);
+    }
 
-@Override
-public Dead.Outcome dropDead(Dead.Choice request) { return release(Controller.DEAD_DROP, request); }
+    @Override
+    public Dead.Outcome dropDead(Dead.Choice request) {
+        return release(Controller.DEAD_DROP, request);
+    }
 
-private Dead.Outcome release(Method<Dead.Choice, Dead.Outcome> method, Dead.Choice request) {
- DeployCheck.requireName(request.connector());
- return change(method, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
-}
+    private Dead.Outcome release(Method<Dead.Choice, Dead.Outcome> method, Dead.Choice request) {
+        DeployCheck.requireName(request.connector());
+        return change(method, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
+    }
 
-@Override
-public Move.Reply move(Move request) {
+    @Override
+    public Move.Reply move(Move request) {
         DeployCheck.requireName(request.connector());
         return change(Controller.MOVE, Subject.connector(request.connector()), request, DEPLOY_PATIENCE);
     }

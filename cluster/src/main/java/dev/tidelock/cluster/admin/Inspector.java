@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.admin;
 
-import dev.tidelock.cluster.shard.Letters;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tidelock.automaton.Keys;
@@ -21,12 +20,12 @@ import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
+import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
-import dev.tidelock.model.Json;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,9 +129,11 @@ final class Inspector {
                 unconfirmed);
     }
 
-    Letters letters(Layout layout) { return new Letters(leaderCalls, layout); }
+    Letters letters(Layout layout) {
+        return new Letters(leaderCalls, layout);
+    }
 
-Describe.Reply describe(Catalog catalog, Deployment deployment, boolean unconfirmed) {
+    Describe.Reply describe(Catalog catalog, Deployment deployment, boolean unconfirmed) {
         Definition definition = definition(catalog, deployment.layout());
         Connector connector = definition.connector();
         // The plan names each part after the shard on which it was deployed.

@@ -1,9 +1,10 @@
 package dev.tidelock.cluster.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The requests about a connector's dead letters. */
 public final class Dead {
     private Dead() {}
@@ -25,10 +26,15 @@ public final class Dead {
      * @param value as in {@link Inspect.Item}
      * @param omitted whether the value is too large to be listed or retried
      */
-    public record Letter(String id, @JsonRawValue String value,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean opaque,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitted,
-        @Nullable String buffer, @Nullable String expression, @Nullable String error, @Nullable String at) {}
+    public record Letter(
+            String id,
+            @JsonRawValue String value,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean opaque,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitted,
+            @Nullable String buffer,
+            @Nullable String expression,
+            @Nullable String error,
+            @Nullable String at) {}
 
     /** The letters to retry or to drop. */
     public record Choice(String connector, List<String> ids) {}

@@ -1,10 +1,10 @@
 package dev.tidelock.cluster.catalog;
 
-import java.util.Objects;
 import com.google.common.base.Splitter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +21,27 @@ public record Overrides(
     public static final Overrides NONE = new Overrides(List.of(), List.of(), null);
 
     /**
- * A dead letter, by its place in the deployment that is changed.
- *
- * @param origin the buffer to which it goes back, or null if it is dropped
- * @param sealed in base 64, if it goes back. The shard that sends it may have it only on disk, which a change never reads.
- */
-public record Letter(long deployment, String buffer, long number, @Nullable String origin, String sealed) {}
+     * A dead letter, by its place in the deployment that is changed.
+     *
+     * @param origin the buffer to which it goes back, or null if it is dropped
+     * @param base64 the sealed letter, if it goes back. The shard that sends it may have it only on disk, which a change never reads.
+     */
+    public record Letter(
+            long deployment,
+            String buffer,
+            long number,
+            @Nullable String origin,
+            String base64) {}
 
-public Overrides { letters = Objects.requireNonNullElse(letters, List.of()); }
+    public Overrides {
+        letters = Objects.requireNonNullElse(letters, List.of());
+    }
 
-public Overrides(List<String> keep, List<String> drop, @Nullable String purge) { this(keep, drop, purge, List.of()); }
+    public Overrides(List<String> keep, List<String> drop, @Nullable String purge) {
+        this(keep, drop, purge, List.of());
+    }
 
-/** By the old name of each that is kept, its new one. */
+    /** By the old name of each that is kept, its new one. */
     public Map<String, String> heirs() {
         Map<String, String> heirs = new LinkedHashMap<>();
         for (String entry : keep) {

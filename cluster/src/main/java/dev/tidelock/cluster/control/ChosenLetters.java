@@ -1,14 +1,15 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.model.DeadLetter;
 import dev.tidelock.cluster.api.Dead;
-import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.cluster.shard.Letters;
+import dev.tidelock.model.DeadLetter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+
 /** Finds the dead letters that an operator has named. */
 final class ChosenLetters {
     private final Set<String> sought;
@@ -34,8 +35,9 @@ final class ChosenLetters {
                 if (!retry) {
                     found.add(new Overrides.Letter(deployment, buffer, letter.number(), null, ""));
                 } else if (cause != null && !letter.omitted()) {
-                    String sealed = Base64.getEncoder().encodeToString(letter.bytes().toByteArray());
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), cause.buffer(), sealed));
+                    String base64 =
+                            Base64.getEncoder().encodeToString(letter.bytes().toByteArray());
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), cause.buffer(), base64));
                 }
             }
         }

@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.api.Dead;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
@@ -73,9 +73,11 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
-    public static final Method<Dead.Choice, Dead.Outcome> DEAD_RETRY = new Method<>("dead-retry", Dead.Choice.class, Dead.Outcome.class);
-public static final Method<Dead.Choice, Dead.Outcome> DEAD_DROP = new Method<>("dead-drop", Dead.Choice.class, Dead.Outcome.class);
-public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
+    public static final Method<Dead.Choice, Dead.Outcome> DEAD_RETRY =
+            new Method<>("dead-retry", Dead.Choice.class, Dead.Outcome.class);
+    public static final Method<Dead.Choice, Dead.Outcome> DEAD_DROP =
+            new Method<>("dead-drop", Dead.Choice.class, Dead.Outcome.class);
+    public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
     public static final Method<Move, Move.Reply> MOVE = new Method<>("move", Move.class, Move.Reply.class);
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
     public static final Method<Balance, Balance.Reply> BALANCE =
@@ -174,9 +176,12 @@ public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Pur
                 PURGE,
                 request -> Subject.connector(request.connector()),
                 (term, request, id) -> term.deployer().purge(request, id));
-for (var method : List.of(DEAD_RETRY, DEAD_DROP)) {
-serveChange(method, request -> Subject.connector(request.connector()), (term, request, id) -> term.deployer().release(request, method.equals(DEAD_RETRY), id));
-}
+        for (var method : List.of(DEAD_RETRY, DEAD_DROP)) {
+            serveChange(
+                    method,
+                    request -> Subject.connector(request.connector()),
+                    (term, request, id) -> term.deployer().release(request, method.equals(DEAD_RETRY), id));
+        }
         serveChange(
                 MOVE,
                 request -> Subject.connector(request.connector()),

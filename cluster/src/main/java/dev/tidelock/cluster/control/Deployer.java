@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.api.Dead;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.cluster.api.Purge;
@@ -251,31 +251,33 @@ final class Deployer {
     }
 
     /** Each run of letters takes a change, as a purge does. A repeat is harmless, since an item that fails again gets a new id. */
-Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
-    String name = request.connector();
-    return whenSettled(name, () -> {
-        var chosen = new ChosenLetters(request.ids(), retry);
-        long done = 0;
-        while (true) {
-            Layout running = writer.committed().requireDeployed(name).layout();
-            List<Overrides.Letter> letters = chosen.next(running.id(), rollouts.letters(running));
-            if (letters.isEmpty()) {
-                LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
-                return chosen.outcome(done);
+    Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
+        String name = request.connector();
+        return whenSettled(name, () -> {
+            var chosen = new ChosenLetters(request.ids(), retry);
+            long done = 0;
+            while (true) {
+                Layout running = writer.committed().requireDeployed(name).layout();
+                List<Overrides.Letter> letters = chosen.next(running.id(), rollouts.letters(running));
+                if (letters.isEmpty()) {
+                    LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
+                    return chosen.outcome(done);
+                }
+                rollouts.settle(name);
+                var _ = rollouts.glance(name, running);
+                placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters));
+                done += dropped(name);
             }
-            rollouts.settle(name);
-            var _ = rollouts.glance(name, running);
-            placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters));
-            done += dropped(name);
-        }
-    });
-}
+        });
+    }
 
-private long dropped(String name) {
-    return Objects.requireNonNull(writer.committed().requireDeployed(name).layout().lineage()).dropped();
-}
+    private long dropped(String name) {
+        return Objects.requireNonNull(
+                        writer.committed().requireDeployed(name).layout().lineage())
+                .dropped();
+    }
 
-private static void requirePurgeable(Layout running, Purge request) {
+    private static void requirePurgeable(Layout running, Purge request) {
         String buffer = request.buffer();
         List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
         if (!buffers.contains(buffer)) {

@@ -1,15 +1,14 @@
 package dev.tidelock.cluster.control;
 
-import com.google.protobuf.ByteString;
-import java.util.Base64;
-import dev.tidelock.model.Buffer;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
@@ -22,10 +21,12 @@ import dev.tidelock.compiler.Succession.Match;
 import dev.tidelock.compiler.Succession.Slot;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -118,9 +119,13 @@ public final class Inheritance {
 
     /** Of a buffer's items, those that go to the same new buffer, and after them some of its dead letters, which are opened. */
     private record Slice(Found from, long skip, long count, List<ByteString> letters) {
-        Slice(Found from, long skip, long count) { this(from, skip, count, List.of()); }
+        Slice(Found from, long skip, long count) {
+            this(from, skip, count, List.of());
+        }
 
-        long placeOf(Overrides.Letter letter) { return letter.number() - from.stock().front() - skip; }
+        long placeOf(Overrides.Letter letter) {
+            return letter.number() - from.stock().front() - skip;
+        }
 
         boolean has(Overrides.Letter letter) {
             return from.stock().name().equals(letter.buffer()) && placeOf(letter) >= 0 && placeOf(letter) < count;
@@ -154,10 +159,12 @@ public final class Inheritance {
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
                     requireNonNull(layout.lineage()),
                     after.overrides());
-Map<String, Buffer> buffers = after.buffers();
-after.overrides().letters().stream().filter(letter -> letter.deployment() == layout.id()).forEach(letter -> release(letter, buffers));
-slices.forEach(this::fill);
-} else {
+            Map<String, Buffer> buffers = after.buffers();
+            after.overrides().letters().stream()
+                    .filter(letter -> letter.deployment() == layout.id())
+                    .forEach(letter -> release(letter, buffers));
+            slices.forEach(this::fill);
+        } else {
             drop(after.overrides().drop());
         }
         undelivered(Found.stocks(List.copyOf(unassigned.values())), layout)
@@ -305,19 +312,27 @@ slices.forEach(this::fill);
         }
         Found from = cutOut(letter);
         if (from != null) {
-            filling.add(new Slice(from, 0, 0, List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.sealed())))));
+            filling.add(new Slice(
+                    from, 0, 0, List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.base64())))));
             dropped++;
         }
     }
 
     /** Returns the stock that had it, or null if it has been taken meanwhile. */
     private @Nullable Found cutOut(Overrides.Letter letter) {
-        for (List<Slice> filling : Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values()) {
+        for (List<Slice> filling :
+                Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values()) {
             int index = Iterables.indexOf(filling, slice -> slice.has(letter));
             if (index >= 0) {
                 Slice slice = filling.remove(index);
                 long place = slice.placeOf(letter);
-                filling.addAll(index, Stream.of(new Slice(slice.from(), slice.skip(), place), new Slice(slice.from(), slice.skip() + place + 1, slice.count() - place - 1)).filter(rest -> rest.count() > 0).toList());
+                filling.addAll(
+                        index,
+                        Stream.of(
+                                        new Slice(slice.from(), slice.skip(), place),
+                                        new Slice(slice.from(), slice.skip() + place + 1, slice.count() - place - 1))
+                                .filter(rest -> rest.count() > 0)
+                                .toList());
                 return slice.from();
             }
         }
@@ -325,7 +340,9 @@ slices.forEach(this::fill);
     }
 
     private static long total(List<Slice> filling) {
-        return filling.stream().mapToLong(slice -> slice.count() + slice.letters().size()).sum();
+        return filling.stream()
+                .mapToLong(slice -> slice.count() + slice.letters().size())
+                .sum();
     }
 
     @CanIgnoreReturnValue
@@ -405,7 +422,13 @@ slices.forEach(this::fill);
             Stock from = slice.from().stock();
             long skip = slice.skip() + (from.kind() == End.Kind.PUSH ? from.front() : 0);
             Move move = new Move(
-                    from.kind(), from.name(), target.end(), skip, slice.count(), index == 0 ? total : Move.LATER, slice.letters());
+                    from.kind(),
+                    from.name(),
+                    target.end(),
+                    skip,
+                    slice.count(),
+                    index == 0 ? total : Move.LATER,
+                    slice.letters());
             send(target.shard(), leg, slice.from(), move);
         }
     }

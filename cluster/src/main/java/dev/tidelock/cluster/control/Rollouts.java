@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.control;
 
-import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -8,6 +7,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.upgrade.Conversion;
 import java.time.Duration;
@@ -67,9 +67,11 @@ final class Rollouts {
         }
     }
 
-    Letters letters(Layout layout) { return new Letters(leaders, layout); }
+    Letters letters(Layout layout) {
+        return new Letters(leaders, layout);
+    }
 
-boolean isStranded(String name) {
+    boolean isStranded(String name) {
         Running running = latest.get(name);
         return running != null
                 && !running.result().isDone()

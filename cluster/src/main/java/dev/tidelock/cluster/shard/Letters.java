@@ -1,21 +1,22 @@
 package dev.tidelock.cluster.shard;
 
-import com.google.protobuf.ByteString;
-import dev.tidelock.model.DeadLetter;
-import dev.tidelock.model.Value;
-import dev.tidelock.cluster.api.Dead;
-import dev.tidelock.engine.Admin;
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import com.google.common.primitives.Ints;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Objects;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.model.DeadLetter;
+import dev.tidelock.model.Value;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
 /** Reads through the dead letters of one deployment, a run at a time, and buffer by buffer. */
 public final class Letters {
     /** About what the copies of one page take. */
@@ -34,7 +35,8 @@ public final class Letters {
     public record Sealed(long number, String id, ByteString bytes, boolean opaque, boolean omitted) {
         private static Sealed of(long number, Value stored) {
             boolean omitted = stored.size() > MOST_ITEM_BYTES;
-            Value sent = omitted ? new DeadLetter(Value.NULL, DeadLetter.open(stored).cause()).seal() : stored;
+            Value sent =
+                    omitted ? new DeadLetter(Value.NULL, DeadLetter.open(stored).cause()).seal() : stored;
             return new Sealed(number, DeadLetter.id(stored), sent.bytes(), sent.opaque(), omitted);
         }
 
@@ -47,8 +49,16 @@ public final class Letters {
             Queries.Item item = Queries.Item.of(letter.item());
             DeadLetter.Cause cause = letter.cause();
             return cause == null
-                ? new Dead.Letter(id, item.json(asText), item.opaque(), omitted, null, null, null, null)
-                : new Dead.Letter(id, item.json(asText), item.opaque(), omitted, cause.buffer(), cause.expression(), cause.error(), Instant.ofEpochMilli(cause.epochMillis()).toString());
+                    ? new Dead.Letter(id, item.json(asText), item.opaque(), omitted, null, null, null, null)
+                    : new Dead.Letter(
+                            id,
+                            item.json(asText),
+                            item.opaque(),
+                            omitted,
+                            cause.buffer(),
+                            cause.expression(),
+                            cause.error(),
+                            Instant.ofEpochMilli(cause.epochMillis()).toString());
         }
     }
 
@@ -57,7 +67,8 @@ public final class Letters {
         static Run of(Admin.Page page) {
             List<Sealed> letters = new ArrayList<>();
             for (long bytes = 0; letters.size() < page.items().size() && bytes < RUN_BYTES; ) {
-                letters.add(Sealed.of(page.first() + letters.size(), page.items().get(letters.size())));
+                letters.add(
+                        Sealed.of(page.first() + letters.size(), page.items().get(letters.size())));
                 bytes += letters.getLast().bytes().size();
             }
             boolean more = page.first() + letters.size() < page.end();
@@ -77,7 +88,9 @@ public final class Letters {
     public Letters(LeaderCalls leaders, Layout layout) {
         this.leaders = leaders;
         this.deployment = layout.id();
-        this.buffers = layout.buffers().stream().filter(Layout.BufferPlace::holdsDeadLetters).toList();
+        this.buffers = layout.buffers().stream()
+                .filter(Layout.BufferPlace::holdsDeadLetters)
+                .toList();
     }
 
     public Dead.Page list(Dead.Listing request) {
@@ -88,8 +101,9 @@ public final class Letters {
         while (letters.isEmpty() && hasMore()) {
             letters = next();
         }
-        return new Dead.Page(letters.stream().map(letter -> letter.shown(request.asText())).toList(),
-            hasMore() ? deployment + ":" + buffer + ":" + number : null);
+        return new Dead.Page(
+                letters.stream().map(letter -> letter.shown(request.asText())).toList(),
+                hasMore() ? deployment + ":" + buffer + ":" + number : null);
     }
 
     public boolean hasMore() {
@@ -111,12 +125,18 @@ public final class Letters {
     }
 
     private void resume(String after) {
-        List<Long> place = Splitter.on(':').splitToStream(after).map(Longs::tryParse).filter(Objects::nonNull).toList();
+        List<Long> place = Splitter.on(':')
+                .splitToStream(after)
+                .map(Longs::tryParse)
+                .filter(Objects::nonNull)
+                .toList();
         if (place.size() != 3 || place.get(1) < 0) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, "`after` must be the `next` of a page");
         }
         if (place.getFirst() != deployment) {
-            throw new ClusterException(ClusterException.Kind.REFUSED, "the connector or its dead letters were changed meanwhile; list them again");
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "the connector or its dead letters were changed meanwhile; list them again");
         }
         buffer = Ints.saturatedCast(place.get(1));
         number = place.getLast();

@@ -1,8 +1,6 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.model.DeadLetter;
 import com.google.common.collect.Lists;
-import dev.tidelock.model.Json;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
@@ -12,7 +10,9 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Release;
 import dev.tidelock.model.Value;
 import java.time.Duration;
@@ -62,13 +62,21 @@ public final class Queries {
 
     /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
     public record Item(String json, boolean opaque) {
-static Item of(Value value) {
- return new Item(value.opaque() ? "{\"base64\":\"" + Base64.getEncoder().encodeToString(value.bytes().toByteArray()) + "\"}" : value.toString(), value.opaque());
-}
+        static Item of(Value value) {
+            return new Item(
+                    value.opaque()
+                            ? "{\"base64\":\""
+                                    + Base64.getEncoder()
+                                            .encodeToString(value.bytes().toByteArray()) + "\"}"
+                            : value.toString(),
+                    value.opaque());
+        }
 
-/** For {@code asText}, see {@link dev.tidelock.cluster.api.Inspect}. */
-public String json(boolean asText) { return asText ? Json.write(json).toStringUtf8() : json; }
-}
+        /** For {@code asText}, see {@link dev.tidelock.cluster.api.Inspect}. */
+        public String json(boolean asText) {
+            return asText ? Json.write(json).toStringUtf8() : json;
+        }
+    }
 
     /** Asks the shard of {@code part} about an end that lies at {@code place}. */
     public record WhyOf(PartOf part, Layout.Place place, End.Kind kind, String name) {}
@@ -120,8 +128,9 @@ public String json(boolean asText) { return asText ? Json.write(json).toStringUt
     public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
     public static final Method<PartOf, Streams> STREAMS = new Method<>("streams", PartOf.class, Streams.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
-    public static final Method<Letters.From, Letters.Run> LETTERS = new Method<>("letters", Letters.From.class, Letters.Run.class);
-public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
+    public static final Method<Letters.From, Letters.Run> LETTERS =
+            new Method<>("letters", Letters.From.class, Letters.Run.class);
+    public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
 
     /** The request says whether fills are wanted. */
     public static final Method<Boolean, Survey> SURVEY = new Method<>("survey", Boolean.class, Survey.class);
@@ -143,7 +152,7 @@ public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.c
                         PATIENCE,
                         (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
         calls.serve(ITEMS, this::items);
-calls.serve(LETTERS, this::letters);
+        calls.serve(LETTERS, this::letters);
         calls.serve(
                 WHY,
                 of -> look(
@@ -208,18 +217,23 @@ calls.serve(LETTERS, this::letters);
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "buffer " + of.buffer() + " has left shard " + part.shard());
         }
-        boolean sealed = Layout.BufferPlace.isForDeadLetters(of.buffer());
-return texts(of.bytes(), sealed ? Lists.transform(values, value -> DeadLetter.open(value).item()) : values);
-}
+        boolean letters = Layout.BufferPlace.isForDeadLetters(of.buffer());
+        return texts(
+                of.bytes(),
+                letters
+                        ? Lists.transform(
+                                values, value -> DeadLetter.open(value).item())
+                        : values);
+    }
 
-private Letters.Run letters(Letters.From from) {
-    PartOf part = from.part();
-    return Letters.Run.of(look(part.shard(), PATIENCE, (admin, done) -> {
-        if (!admin.page(part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
-            done.completeExceptionally(Waiting.unavailable("the dead letters have left shard " + part.shard()));
-        }
-    }));
-}
+    private Letters.Run letters(Letters.From from) {
+        PartOf part = from.part();
+        return Letters.Run.of(look(part.shard(), PATIENCE, (admin, done) -> {
+            if (!admin.page(part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
+                done.completeExceptionally(Waiting.unavailable("the dead letters have left shard " + part.shard()));
+            }
+        }));
+    }
 
     private static Items texts(long room, List<Value> values) {
         List<Item> texts = new ArrayList<>();
@@ -231,9 +245,9 @@ private Letters.Run letters(Letters.From from) {
                 break;
             }
             texts.add(Item.of(value));
-bytes += texts.getLast().json().length();
-}
-return new Items(texts);
+            bytes += texts.getLast().json().length();
+        }
+        return new Items(texts);
     }
 
     /** A look that throws has changed nothing, so it fails alone and the term goes on. */

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.deploy;
 
-import dev.tidelock.model.DeadLetter;
 import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
@@ -17,6 +16,7 @@ import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -201,7 +201,11 @@ public final class Stocks {
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()),
- move.letters().stream().map(sealed -> new Effect.Append(move.end(), DeadLetter.open(new Value(sealed, true)).item())).toList());
+                move.letters().stream()
+                        .map(letter -> new Effect.Append(
+                                move.end(),
+                                DeadLetter.open(new Value(letter, true)).item()))
+                        .toList());
     }
 
     /**

@@ -1,8 +1,8 @@
 package dev.tidelock.engine.end;
 
-import dev.tidelock.model.Connector;
 import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ public abstract class LiveEnd {
     public final End definition;
     public final Region region;
     public final Piece piece;
-public final boolean opensLetters;
+    public final boolean opensLetters;
 
     /** Its number in its fragment. */
     public final int index;
@@ -96,7 +96,8 @@ public final boolean opensLetters;
         this.definition = definition;
         this.region = region;
         this.piece = piece;
-this.opensLetters = definition.kind() == End.Kind.TAKE && definition.name().equals(Connector.DEAD_LETTER);
+        this.opensLetters =
+                definition.kind() == End.Kind.TAKE && definition.name().equals(Connector.DEAD_LETTER);
         this.index = index;
         this.holder = piece.shard();
         this.usage = new Usage(region.context.ticket());

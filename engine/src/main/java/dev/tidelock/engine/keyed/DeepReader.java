@@ -42,9 +42,9 @@ final class DeepReader {
             return queue.items.at(index);
         }
         Place place = new Place(segment.origin(), segment.chunk().count());
-List<Value> values = leastRecentFirst.get(place);
+        List<Value> values = leastRecentFirst.get(place);
         if (values != null) {
-            
+
             return values.get((int) (index - segment.origin()));
         }
         if (!reading) {
@@ -63,7 +63,7 @@ List<Value> values = leastRecentFirst.get(place);
     /** Lets go of the chunks that have left the queue. */
     void trim() {
         if (!leastRecentFirst.isEmpty()) {
- leastRecentFirst.keySet().removeIf(place -> place.origin() + place.count() <= queue.items.start());
+            leastRecentFirst.keySet().removeIf(place -> place.origin() + place.count() <= queue.items.start());
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.model.DeadLetter;
-import org.jspecify.annotations.Nullable;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
@@ -12,12 +10,14 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the automaton's steps into effects. A step that needs only free ends of this shard fires at once; any other
@@ -127,20 +127,21 @@ final class Planner {
     }
 
     /** The automaton knows dead letters only as items. They are sealed on their way into their buffer, and opened at their port. */
-private static @Nullable Value value(View view, int use, long stepId) {
-    Step step = view.finder.step;
-    LiveEnd end = view.end(step.end(use));
-    Value value = step.value(use);
-    Step.Fault fault = step.fault();
-    if (value != null && fault != null && use > 0) {
-        String origin = view.end(step.end(0)).definition.name();
-        long now = end.region.context.epochMillis();
-        return new DeadLetter(value, new DeadLetter.Cause(origin, fault.expression(), fault.error(), now, stepId)).seal();
+    private static @Nullable Value value(View view, int use, long stepId) {
+        Step step = view.finder.step;
+        LiveEnd end = view.end(step.end(use));
+        Value value = step.value(use);
+        Step.Fault fault = step.fault();
+        if (value != null && fault != null && use > 0) {
+            String origin = view.end(step.end(0)).definition.name();
+            long now = end.region.context.epochMillis();
+            return new DeadLetter(value, new DeadLetter.Cause(origin, fault.expression(), fault.error(), now, stepId))
+                    .seal();
+        }
+        return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;
     }
-    return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;
-}
 
-private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
+    private Hold hold(View view, int use, int place, long stepId, boolean inRound) {
         Step step = view.finder.step;
         LiveEnd end = view.end(step.end(use));
         Value value = value(view, use, stepId);

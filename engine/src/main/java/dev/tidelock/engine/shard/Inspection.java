@@ -1,6 +1,5 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.engine.store.KeyedStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Obstacle;
@@ -14,6 +13,7 @@ import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.negotiate.Inquiry;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
@@ -135,7 +135,8 @@ final class Inspection {
 
     private static Explanation.Cause cause(LiveEnd end) {
         KeyedStore keyed = end instanceof OwnEnd own ? own.store.keyed() : null;
-return new Explanation.Cause(causeKind(end), end.piece.shard(), end.definition.name(), keyed != null && keyed.held() > 0);
+        return new Explanation.Cause(
+                causeKind(end), end.piece.shard(), end.definition.name(), keyed != null && keyed.held() > 0);
     }
 
     private static Explanation.Kind causeKind(LiveEnd end) {

@@ -389,27 +389,27 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             return;
         }
         if (key != null || !page(deployment, buffer, Long.MIN_VALUE, limit, page -> saved.accept(page.items()))) {
- context.afterCommit(() -> saved.accept(List.of()));
-}
-}
-
-@Override
-public boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved) {
-    AssembledPart part = parts.get(deployment);
-    for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
-        if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
-            var items = end.store.items();
-            long next = items.end();
-            long first = Math.clamp(from, items.start(), next);
-            new Peek(context, items, first, limit, found -> saved.accept(new Page(first, found, next))).collect();
-            return true;
+            context.afterCommit(() -> saved.accept(List.of()));
         }
     }
-    return false;
-}
 
-@Override
-public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
+    @Override
+    public boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved) {
+        AssembledPart part = parts.get(deployment);
+        for (OwnEnd end : part == null ? List.<OwnEnd>of() : part.ends()) {
+            if (end.kind() == End.Kind.POP && end.definition.name().equals(buffer)) {
+                var items = end.store.items();
+                long next = items.end();
+                long first = Math.clamp(from, items.start(), next);
+                new Peek(context, items, first, limit, found -> saved.accept(new Page(first, found, next))).collect();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         AssembledPart part = parts.get(deployment);
         if (part == null || part.asleep || !part.live.isRunning()) {
             String cause = part != null && part.asleep

@@ -1,12 +1,12 @@
 package dev.tidelock.server.admin;
 
-import dev.tidelock.cluster.api.Dead;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Balance;
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
@@ -83,10 +83,12 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("deploy", onConnector(Deploy.class, Deploy::name, ClusterAdmin::deploy)),
                 Map.entry("undeploy", onConnector(Undeploy.class, Undeploy::name, ClusterAdmin::undeploy)),
                 Map.entry("purge", onConnector(Purge.class, Purge::connector, ClusterAdmin::purge)),
-                Map.entry("dead-list", onConnector(Dead.Listing.class, Dead.Listing::connector, ClusterAdmin::listDead)),
-Map.entry("dead-retry", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::retryDead)),
-Map.entry("dead-drop", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::dropDead)),
-Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
+                Map.entry(
+                        "dead-list", onConnector(Dead.Listing.class, Dead.Listing::connector, ClusterAdmin::listDead)),
+                Map.entry(
+                        "dead-retry", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::retryDead)),
+                Map.entry("dead-drop", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::dropDead)),
+                Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
                 Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
                 Map.entry("status", new Method<>(Status.class, this::status)),
