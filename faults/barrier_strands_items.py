@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, B5, M5: twelve fifos are emptied together, by one step. Each has one acknowledged item of 2 MB, which is well
+"""Twelve fifos are emptied together, by one step. Each has one acknowledged item of 2 MB, which is well
 within the shard's share at a heap of 512 MB. Twelve readers wait, and must get the items, as they do from 0.2.0.
 With `--control` the items have 1 MB.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A priority merger goes on while both its high writer and its reader poll (B5, B8).
+"""A priority merger goes on while both its high writer and its reader poll.
 
 The high writer is at another site, and repeats puts with a short timeout. So does the reader with its takes. A patient
 writer waits at the low input. There is no fault, and an item must flow at least every 3 s. With `--control` the reader

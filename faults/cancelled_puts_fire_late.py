@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: "`cancel()` has all waiting operations refused". A writer at another port is blocked, and has used up the
+""""`cancel()` has all waiting operations refused". A writer at another port is blocked, and has used up the
 server's memory for unanswered puts. A service starts 250 puts of 100 KB at a port where nobody takes, and cancels.
 A reader comes 4 s later, and must get nothing. With `--control` no other writer is blocked.
 With `--answers`, every put must also have been told by then."""

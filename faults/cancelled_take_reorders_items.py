@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, docs/clients.md: "Items go to callers in the order of their calls", and a cancelled take's item goes to the next.
+"""docs/clients.md: "Items go to callers in the order of their calls", and a cancelled take's item goes to the next.
 
 A reader has several takes under way. While it is busy with the first item it cancels the second call. That either
 gives its item to the next caller, or is too late and leaves the future with it. The calls must get the items in order,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: "`cancel()` has all waiting operations refused". While all servers are down, a service starts five puts and
+""""`cancel()` has all waiting operations refused". While all servers are down, a service starts five puts and
 cancels them. None may happen once the servers are back. With `--control` the queue is full and the servers stay up."""
 
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A shard in a site that is cut off runs while two copies do, also if one has caught up from an old disk (F3, F4).
+"""A shard in a site that is cut off runs while two copies do, also if one has caught up from an old disk.
 
 The site of a `durability: site` queue is cut off, and with it from the catalog. One follower is put back from a backup,
 and catches up. The leader is killed, and the other two go on. Then the second follower stands still for 8 s. Once it

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change is no reason to lose an item that a waiting reader could have had (B3, S6: "Clients wait meanwhile").
+"""A change is no reason to lose an item that a waiting reader could have had ("Clients wait meanwhile").
 
 A broadcast is stuck, since one subscriber is gone. The others' takes and a put have waited for seconds. The operator
 puts a `lossy` before each subscriber. The put then fires, and each take that has waited must get its item, as it would

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""A take that comes during a change is no less a reason than one that came before it (W1, S6, B3). There is no fault.
+"""A take that comes during a change is no less a reason than one that came before it. There is no fault.
 
 The connector has a `lossy` before each of three readers, both before and after the change, which only makes a buffer
 beside them longer. That buffer holds `--megabytes`. While the connector stands still, the readers send their takes,
 and `--gap` s later a put comes. Each take has waited for many commits by then, so it must get the item.
 
 priority: a high put comes, and later a low put and a take. The take must get the high item.
-closed:   the client of a saved high put closes its connection (W3). A take that comes later must not get its item.
+closed:   the client of a saved high put closes its connection. A take that comes later must not get its item.
 
 With `--control` the first of these happens just before the change.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a change, held items reach their reader as the old connector or the new would give them (B2, B3, D6).
+"""After a change, held items reach their reader as the old connector or the new would give them.
 
 A queue holds 1 and 2 when it is changed. The change may be refused. Then 3 and 4 are put, and all is taken. The shapes:
   join      A second queue beside it carries each item's tenfold, and a `binop` joins the two.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""W3, api.md: "An operation whose client closes its connection stops waiting". A client pipelines 2,000 HTTP puts at a
+"""api.md: "An operation whose client closes its connection stops waiting". A client pipelines 2,000 HTTP puts at a
 `sync` where nobody takes, and closes. A reader that comes 3 s later must get nothing. `--control` pipelines 20."""
 
 import json

@@ -1,4 +1,4 @@
-"""Placement rules hold for the sites that `status` shows (L5).
+"""Placement rules hold for the sites that `status` shows.
 
 The third server is first started with a mistyped site, and then restarted with the right one, `c`. `status` lists it
 at c and is Healthy. A connector must then be deployable at site c, and run there. `--no-typo` is the control.

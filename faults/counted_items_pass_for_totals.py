@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change lets no held item reach a reader as neither the old connector nor the new would give it (B3, D6).
+"""A change lets no held item reach a reader as neither the old connector nor the new would give it.
 
 Ordinary items pass a component that also keeps a count. The change may be refused. The shapes:
   meter   A record has passed a meter, and waits in a buffer before a transformer that masks its card number. One

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M1, M6, limits.md: a deploy that does not fit a server's heap is refused. It does not kill the server.
+"""limits.md: a deploy that does not fit a server's heap is refused. It does not kill the server.
 
 Each of three shards has one queue that holds as much as its share of memory allows. Then one chain of `--channels`
 syncs is deployed, once, through the catalog's leader. No server may die.

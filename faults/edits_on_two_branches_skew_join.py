@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a change, held items reach their reader as the old connector or the new would give them (B2, B3, D6).
+"""After a change, held items reach their reader as the old connector or the new would give them.
 
 Each item goes into two queues, and a `binop` joins them. They hold 1, 2 and 3. The change drops 2 from both branches:
 by a filter before one queue, and by a filter behind the other. It may be refused. Both connectors pair each item with

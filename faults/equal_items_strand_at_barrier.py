@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, B5, M8: one acknowledged item of 2 MB is copied to 34 fifos, which one step empties together. That step moves
+"""One acknowledged item of 2 MB is copied to 34 fifos, which one step empties together. That step moves
 one value, far below the 64 MiB of "different values" that a step may, so the waiting readers must get it. The put
 is at another site than the fifos' readers. With `--control` all is at one site."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M5, F7: each connector gives an item to 60 branches, each with the same transformer and a fifo, whose readers are
+"""Each connector gives an item to 60 branches, each with the same transformer and a fifo, whose readers are
 at another site. Each gets two puts of 1 MB. No server may die, and the items of a plain queue must stay readable, also
 after a restart. With `--control` the transformers' results differ."""
 

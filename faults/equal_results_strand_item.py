@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, B5, M8: an acknowledged item of 900 KB leaves a fifo for 40 readers, each behind the same transformer. That step
+"""An acknowledged item of 900 KB leaves a fifo for 40 readers, each behind the same transformer. That step
 gives one value, far below what limits.md allows of "different values", so the waiting readers must get it.
 All is on one shard. With `--control` one transformer serves all readers."""
 

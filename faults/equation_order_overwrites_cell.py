@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, docs/language.md: an equation between two that nothing else defines "belongs to its left side", and "a cell with
+"""docs/language.md: an equation between two that nothing else defines "belongs to its left side", and "a cell with
 none keeps its content". So `b = $m', b = $n'` changes neither cell, whichever equation comes first. The cells start as
 1 and 2, and a second port shows them after a take at `b`. With `--control` the rule is `b = $m, b = $n`."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Putting back one server costs nothing, though a clock was a little wrong long before (F2, F4, operations.md).
+"""Putting back one server costs nothing, though a clock was a little wrong long before (operations.md).
 
 The clocks are 5 minutes behind in the run that is given up, and right in all others. With `--way ahead` they are
 2 minutes ahead until Monday's backup, and right ever after; the restored run then begins `--wait` s after the first.

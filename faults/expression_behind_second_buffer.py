@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A held item that no form of the connector would deliver is not delivered after changes (B3, D6).
+"""A held item that no form of the connector would deliver is not delivered after changes.
 
 A transformer behind a queue fails on the item, which stops the step for both readers. One change adds the same
 transformer beside the way in, so that such a put is refused. The next gives the first transformer a buffer of its own.

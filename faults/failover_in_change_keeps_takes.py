@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A take that comes during a change is saved, so it outlives its server (W1, S6, B3).
+"""A take that comes during a change is saved, so it outlives its server.
 
 Readers behind a `lossy` each send a take to the connector's leader while the connector stands still. That server is
 stopped (`--fault`) 1 s later, and a put comes through another. The readers come back only after the change, and each

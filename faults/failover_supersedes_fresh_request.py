@@ -1,4 +1,4 @@
-"""A2: a request follows a failover for its timeout, also through a server that knew its client before a `resume`.
+"""A request follows a failover for its timeout, also through a server that knew its client before a `resume`.
 
 A client puts through a follower, and then resumes through another server. 3 s later the leader is paused, and the
 client puts through the follower again. That must complete. With `--control` it resumes through the follower.

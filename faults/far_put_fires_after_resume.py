@@ -1,4 +1,4 @@
-"""A put that reached a server before its client's `resume` or `forget` does nothing after it (A5, B2, docs/api.md).
+"""A put that reached a server before its client's `resume` or `forget` does nothing after it (docs/api.md).
 
 No fault: site b is `--rtt` ms from the two others. A put goes to b's server. `--wait` seconds later its client resumes
 at the leader, and is told that the put's seq is unused. The put must not fire. With `--call forget` the put is the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A2: a put that is sent after its client's name was opened by a library is not turned away as older than that.
+"""A put that is sent after its client's name was opened by a library is not turned away as older than that.
 
 Site b is `--rtt` ms from the two others. A Python program opens a name and closes it, and the client then puts over
 HTTP through b's server. With `--control` it first waits for a round trip."""

@@ -1,4 +1,4 @@
-"""A2: a put that is sent after its client's `resume` has returned is not told that the client has resumed since.
+"""A put that is sent after its client's `resume` has returned is not told that the client has resumed since.
 
 Site b is `--rtt` ms from the two others. A client resumes at the leader, and at once puts through b's server. With
 `--control` it first waits for a round trip."""

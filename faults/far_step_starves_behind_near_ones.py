@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A patient request whose step spans far sites is served in its turn, and does not starve (B5, S7). There is no fault.
+"""A patient request whose step spans far sites is served in its turn, and does not starve. There is no fault.
 
 Near clients, one at each port, ask again 10 ms after each answer. The far writer puts twice a second, with a timeout of
 the whole run. None of its puts may wait for 10 s. With `--control` the sites are 40 ms apart.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (S7, docs/promises.md).
+"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (docs/promises.md).
 
 Two writers share a high input, so their puts are saved. The one at site b has waited 5 s longer than the one at c.
 Then c's server restarts with its clock a minute ahead, and leads again. A take must get the older item.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Putting back one server costs nothing, though a clock was once ahead (F2, F4, operations.md).
+"""Putting back one server costs nothing, though a clock was once ahead (operations.md).
 
 As `abandoned_backup_of_one_server --way put`, but the clocks are a day ahead at the cluster's first start, and right
 from before Monday's backup on. No clock is set back with the backups. With `--when tuesday` they are ahead only in the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (S7, docs/promises.md).
+"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (docs/promises.md).
 
 Two saved puts wait: one at site b, and one that is 5 s younger in a `durability: site` part at a. Site a is cut off,
 and its three servers restart. The first has its clock a minute ahead, and another one leads the part afterwards.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`undeploy --force` says how many items it dropped, or that it does not know, also if the catalog's leader dies (D4).
+"""`undeploy --force` says how many items it dropped, or that it does not know, also if the catalog's leader dies.
 
 A queue holds five items. The catalog's leader is killed once it has recorded that they are to be dropped, which its
 log shows. The command goes through another server. `--control` kills nobody.

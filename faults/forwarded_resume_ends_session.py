@@ -1,4 +1,4 @@
-"""A `resume` that reached a server before a later `resume` of its client does nothing after it (A5, docs/api.md).
+"""A `resume` that reached a server before a later `resume` of its client does nothing after it (docs/api.md).
 
 The link from a follower to the port's leader stalls. A `resume` goes to that follower. After 0.15 s its caller closes
 the connection, resumes at the leader, and sends a take there. Then the link goes on. The take must go on waiting until

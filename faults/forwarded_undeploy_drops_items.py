@@ -1,4 +1,4 @@
-"""An `undeploy` that has reached a server does nothing once a later call has named the connector (docs/api.md, B2).
+"""An `undeploy` that has reached a server does nothing once a later call has named the connector (docs/api.md).
 
 The link from a follower to the catalog's leader stalls. An HTTP `undeploy` with `force` goes to that follower. After
 `--patience` seconds its caller closes the connection, repeats it at the leader, deploys the name again, and puts 5

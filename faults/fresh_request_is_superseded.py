@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A2: a request follows failovers for its timeout. An HTTP client resumed (or was erased) before a fault, and nobody
+"""A request follows failovers for its timeout. An HTTP client resumed (or was erased) before a fault, and nobody
 else uses its name. A put that it sends during the fault completes, and is not told that it was superseded.
 
 The put goes through a server that has not seen the name. With `--fault restart` two other servers restart. With `all`

@@ -1,4 +1,4 @@
-"""An `undeploy` that a server has held up does nothing once a later call has named the connector (docs/api.md, B2).
+"""An `undeploy` that a server has held up does nothing once a later call has named the connector (docs/api.md).
 
 An HTTP `undeploy` with `force` goes to a paused server. After 1 s its caller closes the connection, repeats it
 elsewhere, deploys the name again, and puts 20 items. Then the catalog's leader is stopped (SIGTERM), and the paused

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A10: /readyz is 200 only while every shard that the server holds has a leader. It is used to send traffic.
+"""/readyz is 200 only while every shard that the server holds has a leader. It is used to send traffic.
 
 s2's disk hangs, a connector is deployed, and s2 is then cut off, as when a network disk and the network fail.
 No put through s2 can complete, so within 20 s it must say 503. With `--control` the disk does not hang.

@@ -1,4 +1,4 @@
-"""A client that leaks HTTP connections stops nobody else (F7).
+"""A client that leaks HTTP connections stops nobody else.
 
 The server may have 1,024 open files. A client opens `--connections` and leaves them idle. Another then puts enough
 for the log to need new files, each on a new connection. Every put must complete. `--connections 0` is the control.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""python.md: "After `Unknown`, or a call that was cancelled or interrupted, the next take gets that take's item." B2.
+"""python.md: "After `Unknown`, or a call that was cancelled or interrupted, the next take gets that take's item."
 
 A blocking reader runs the ledger loop of docs/clients.md over a full queue. A timer's signal raises an exception, as
 Ctrl-C or an alarm does, but only while the library's call is on the stack. The service goes on with the next call, and

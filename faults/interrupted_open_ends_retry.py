@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C1: a client never gives up an open session. C5: only a later opening of its name ends it.
+"""A client never gives up an open session. Only a later opening of its name ends it.
 
 The server is down. A service gives up opening its readers after a moment (in Java by an interrupt, in Python by an
 alarm, in TypeScript by a race), and opens them again. The server returns. Each reader that was returned must get its

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A part whose server is paused runs again within 2 s, also if its region has fragments at far sites (F1, S8).
+"""A part whose server is paused runs again within 2 s, also if its region has fragments at far sites.
 
 Site a has a writer and a reader that need nobody else. A broadcast that nobody uses ties them to readers at b and c.
 Three such connectors have the broadcast at different sites. With `--control` they have no broadcast.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An item in a buffer goes to the take that waits for it, though an older take waits for a pair (B5, S8, A2).
+"""An item in a buffer goes to the take that waits for it, though an older take waits for a pair.
 
 Two queues have a reader each, and a third take wants an item of both at once. There is no fault and no distance.
 One client puts an item and takes it again, at each queue in turn, so there never is a pair. No take may need

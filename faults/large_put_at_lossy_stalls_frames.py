@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A large put to a connector with a `lossy` does not stall its neighbours' steps across shards (B5, F7).
+"""A large put to a connector with a `lossy` does not stall its neighbours' steps across shards.
 
 Many connectors keep one shard busy, each with one put of 100 KB at a time. Another has a `lossy` there, and gets puts
 of 2 MB. A third passes small items from another site to that shard, and none may wait as long as eight of the busy

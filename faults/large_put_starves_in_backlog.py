@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A large put gets its turn on a shard that other connectors keep busy (B5, F7; limits.md: "Connectors take turns").
+"""A large put gets its turn on a shard that other connectors keep busy (limits.md: "Connectors take turns").
 
 Each of many connectors on one shard has one writer, which puts 100 KB over HTTP and waits for the answer before its
 next put. Another connector gets puts of 1 MB. None may wait as long as twenty of the others do, nor may an

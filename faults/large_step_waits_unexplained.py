@@ -1,4 +1,4 @@
-"""`why` names what a take waits for, also if its step is too large for the servers' heaps (O5).
+"""`why` names what a take waits for, also if its step is too large for the servers' heaps.
 
 A stored item of 1 MB goes to `--fan` transformers in one step, and 512 MB heaps allow about 30. The take behind
 one of them must complete, or `why` must name the heaps as the reason. With `--control` the item has 10 KB.

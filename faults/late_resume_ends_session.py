@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""W2, W3, S6: a `resume` whose timeout has passed does not end requests that the client makes later. A service sends
+"""A `resume` whose timeout has passed does not end requests that the client makes later. A service sends
 `resume` with a timeout of 1 s to a paused server, gives it up after 2 s, resumes at another server, and waits with a
 take behind a `lossy`. The paused server wakes 5 s later. The take must wait on, and get the next item. With --close the
 service closes the first connection when it gives up. --control sends no first `resume`."""

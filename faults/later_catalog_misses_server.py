@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Connectors that an old catalog forgot come back when a later one is put back (operations.md, A1).
+"""Connectors that an old catalog forgot come back when a later one is put back (operations.md).
 
 Four servers are backed up on "Monday". A queue is deployed and gets three items, and they are backed up on "Tuesday".
 The catalog and all views are put back to Monday, and `status` names the queue. So the catalog's three servers are

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A port that a change adds gets no item in a form that neither connector gives to anybody (B3, D6).
+"""A port that a change adds gets no item in a form that neither connector gives to anybody.
 
 A `readwrite` collects records in a list, and its reader gets only their ids. The change masks the records as they come
 and adds a port for the whole list. It may be refused. `--control` makes the change before the first put.

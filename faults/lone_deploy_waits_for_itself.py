@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M1, D1, D5: on an idle cluster a deploy is done, or refused with its limit. It is not unavailable for ever (exit 3).
+"""On an idle cluster a deploy is done, or refused with its limit. It is not unavailable for ever (exit 3).
 
 The connector is a chain of `--channels` syncs, within each limit of docs/limits.md. With `--again` it has a fifth
 fewer, is deployed, and the same deploy must then succeed once more. `--control` has half as many.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A synchronous region of many hops steps, however long its round trips add up to (B5, B9). There is no fault.
+"""A synchronous region of many hops steps, however long its round trips add up to. There is no fault.
 
 A chain of syncs has each node on a server of its own, at three sites in turn. A take waits at its end, and a put at its
-start must complete. `--hops 40 --rtt 80` is the brief's size. With `--control` the sites are a fifth nearer.
+start must complete. `--hops 40 --rtt 80` is the full size. With `--control` the sites are a fifth nearer.
 """
 
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F9: "Costly filters or large joins hold up no other connector." One connector passes a 600 KB item through five
+""""Costly filters or large joins hold up no other connector." One connector passes a 600 KB item through five
 transformers and then a chain of costly filters. Another connector has one such filter, and gets items of 200 KB.
 Its puts must not wait over 2 s. With `--control` there are two transformers, whose results stay below 2 MiB."""
 

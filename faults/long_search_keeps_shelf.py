@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F9: "Costly filters or large joins hold up no other connector." One connector passes a 600 KB item through five
+""""Costly filters or large joins hold up no other connector." One connector passes a 600 KB item through five
 transformers and then a chain of costly filters. Another only stamps items of 800 KB with four cheap transformers.
 Its puts must not wait over 2 s. With `--control` it has two, whose results stay below 2 MiB."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A `lossy` loses nothing past a take that reached a healthy cluster seconds before (W1, S6, B3).
+"""A `lossy` loses nothing past a take that reached a healthy cluster seconds before.
 
 The `lossy` is fed at site b and read at site a, where readers of another port of the same connector poll in bulk:
 each of `--clients` streams sends 65,536 takes with a timeout of 0. One take then goes to the `lossy`'s port, at its

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While a connector is changed again and again, a `lossy` spares each take that has had a few commits' time (W1, B3).
+"""While a connector is changed again and again, a `lossy` spares each take that has had a few commits' time.
 
 Three readers take at random moments, and a put comes every 50 ms. Each change places the ports at random sites.
 `verify` holds the `lossy` to each take from `--bound` ms after it was sent. There is no fault.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A held item that neither connector would deliver is not delivered after a change (B3, D6).
+"""A held item that neither connector would deliver is not delivered after a change.
 
 A transformer for a second reader fails on the item, which stops the step for both readers. The change moves it from
 behind the queue to before it, and may be refused. `--control` makes no change.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a change, held items reach their reader as the old connector or the new would give them (B2, B3, D6).
+"""After a change, held items reach their reader as the old connector or the new would give them.
 
 Items pass a queue and then a second stage. A branch forks off before the queue, and is waited for at the end. The
 change moves that fork behind the queue, which holds 2 and 3. It may be refused. The shapes:

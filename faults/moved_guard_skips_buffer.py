@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change lets no held item reach a reader as neither the old connector nor the new would give it (B3, D6).
+"""A change lets no held item reach a reader as neither the old connector nor the new would give it.
 
 A filter and a syncdrain form a guard that passes only positive items. -1 waits before such a guard, and one change
 moves the guard before it. The change may be refused. The shapes:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change lets no item in a cell reach a reader that the old connector and the new would both keep it from (B3, D6).
+"""A change lets no item in a cell reach a reader that the old connector and the new would both keep it from.
 
 A filter and a syncdrain form a guard that passes only positive items. It is behind a `variable` that holds -1, and one
 change moves it before that cell. The change may be refused. `--holder` picks the cell, and `--control` a fifo1.

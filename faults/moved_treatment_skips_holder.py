@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change gives a reader nothing of a held item that the old connector and the new would not give it (B3, D6).
+"""A change gives a reader nothing of a held item that the old connector and the new would not give it.
 
 One item is held, and one change moves what is done to items across its cell or buffer. The change may be refused. Both
 connectors are also run unchanged, to show what each gives. With `--control` the change keeps the old text.

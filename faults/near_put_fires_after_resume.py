@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A put that reached a server before its client's `resume` or `forget` does nothing after it (A5, B2, docs/api.md).
+"""A put that reached a server before its client's `resume` or `forget` does nothing after it (docs/api.md).
 
 No fault: site b is `--rtt` ms from the two others. A put to a `sync` goes to b's server, and its client resumes at the
 leader 1 ms later. It is told that the put's seq is unused. A reader that comes half a second later must get nothing.

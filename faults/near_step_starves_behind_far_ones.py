@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A patient put whose step stays at near sites is served in its turn, though its rivals' steps go far (B5, S7).
+"""A patient put whose step stays at near sites is served in its turn, though its rivals' steps go far.
 
 Sites a and b are 4 ms apart, and c is far from both. There is no fault. The put at `near` needs two sinks, at a and
 at b. Each also has a rival writer, whose steps involve c. Every request has a timeout of the whole run, and none of

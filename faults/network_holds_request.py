@@ -1,4 +1,4 @@
-"""A put that the network has held does nothing after its client has been erased (B2).
+"""A put that the network has held does nothing after its client has been erased.
 
 A relay holds back an HTTP put. Its client repeats it at another server, and erases its name. Then the relay
 passes it on. The item must arrive once. With `--control` it never does. With `--closed` the client had closed

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C12, docs/cli.md: a `take` that could not save `done` says "The next run on this machine skips the lines that were
+"""docs/cli.md: a `take` that could not save `done` says "The next run on this machine skips the lines that were
 written". That holds if the outage was its servers' upgrade from 0.2.0, and the same command has meanwhile run against
 another cluster, which is new and names itself.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A take with a timeout of 0 gets the item of a far writer that was waiting, though a younger take comes (S7, A2).
+"""A take with a timeout of 0 gets the item of a far writer that was waiting, though a younger take comes.
 
 A patient reader joins the port while their step is under way, and must not be served first. There is no fault.
 With `--writer` a near put comes with that reader. With `--control` nobody joins.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C12, B2: `take` releases an item only after writing its line. A cluster goes down under a `take`, and is made anew
+"""`take` releases an item only after writing its line. A cluster goes down under a `take`, and is made anew
 from nothing. The same lines are put again, and `take` under the same name must write every one of them."""
 
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, F4, operations.md: a server that gets a backup from a history that was given up "catches up as from any other".
+"""operations.md: a server that gets a backup from a history that was given up "catches up as from any other".
 
 Under an earlier release (`--old`, its launcher) all servers are put back from Tuesday to Monday, and go on. They are
 upgraded. While the others run, s3, which leads the queue, then gets its Tuesday backup. The queue must give the items

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (S7, docs/promises.md).
+"""Writers are served longest-waiting first, and a wrong time of day leaves that "unaffected" (docs/promises.md).
 
 s3 runs with its clock ten minutes ahead. Two saved puts wait on different shards, one for 5 s longer. Then all servers
 crash, and start with right clocks, s3 first. A take must get the older item. With `--way founder` s3 was the first to

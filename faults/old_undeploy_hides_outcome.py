@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The repeat of a settled put or take gets its outcome, also if an earlier release undeployed the connector (S4, D4).
+"""The repeat of a settled put or take gets its outcome, also if an earlier release undeployed the connector.
 
 An item passes a queue, which is undeployed. The server is upgraded, and both operations are repeated. With `--control`
 the undeploy comes after the upgrade. `--old` names the earlier release's bin/tidelock.

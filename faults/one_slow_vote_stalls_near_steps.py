@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5, S8: a step within one shard waits for no part that it does not need, and not for a fault that is long over.
+"""A step within one shard waits for no part that it does not need, and not for a fault that is long over.
 
 `in` and `out1` are on one shard, and their clients ask again at once. `far` goes to `out1` and `out2`, whose reader
 comes every `--every` seconds. `rare`, at a third site, puts one item at the start and is then idle. Once all is healthy

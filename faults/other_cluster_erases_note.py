@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C12, docs/cli.md: if `take` cannot tell the cluster what it wrote, "the name's next run there skips those items".
+"""docs/cli.md: if `take` cannot tell the cluster what it wrote, "the name's next run there skips those items".
 
 `take --client billing` writes lines during an outage, is stopped, and says that its next run skips them. The same
 command then runs against a second cluster, as for staging, and afterwards against the first again. Each item must be

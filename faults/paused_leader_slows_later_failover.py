@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A `durability: site` queue in a site that is cut off fails over within 2 s, also long after a pause (F1, F3, F6).
+"""A `durability: site` queue in a site that is cut off fails over within 2 s, also long after a pause.
 
 Its site is cut off, and with it from the catalog. Its three servers stand still for 8 s, as when their host does.
 With `--way two` only the leader and one follower do. The same leader then serves for `--rest` seconds, and is killed.

@@ -1,4 +1,4 @@
-"""A put that reached a server before its client's `resume` does nothing after it (A5, docs/api.md).
+"""A put that reached a server before its client's `resume` does nothing after it (docs/api.md).
 
 A follower is paused for `--stall` seconds and sent a put. The client resumes elsewhere, and is told that the put's seq
 is unused. Then a `GET /healthz` is pipelined behind the put. The put must not fire. `--control` leaves the GET out.

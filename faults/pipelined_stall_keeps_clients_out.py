@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F7, limits.md: at the limit on connections, one that is "stalled within a request" is closed for a new client.
+"""limits.md: at the limit on connections, one that is "stalled within a request" is closed for a new client.
 
 `--how stall`: many connections each send a whole request and half of a second together, and stall.
 `--how junk`: one connection sends a take, a malformed request and 33 MB more, and 100 readers then begin to wait.

@@ -1,4 +1,4 @@
-"""A put that reached a server before its client's `resume` does nothing after it (A5, docs/api.md).
+"""A put that reached a server before its client's `resume` does nothing after it (docs/api.md).
 
 A follower is paused for `--stall` seconds, which is too short for it to notice. Meanwhile it is sent a put, and then
 the client resumes at the leader. If the resume says that the put's seq is unused, the put must not fire. With

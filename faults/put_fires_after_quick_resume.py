@@ -1,4 +1,4 @@
-"""A put that reached a server before its client's `resume` does nothing after it (A5, docs/api.md).
+"""A put that reached a server before its client's `resume` does nothing after it (docs/api.md).
 
 A follower is paused and sent a put. `--wait` seconds later the client resumes elsewhere, and is told that the
 put's seq is

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A refused change leaves the old connector as it was (A8, D3). At a plain queue's port "a request stops waiting when
+"""A refused change leaves the old connector as it was. At a plain queue's port "a request stops waiting when
 its connection or its leader is lost" (docs/promises.md#waiting).
 
 A take waits at an empty queue. A change that would put a `lossy` there is refused. Then the server that leads the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5, C2, C5: a named reader iterates, and closes with its last item unacknowledged. The next session of that name must
+"""A named reader iterates, and closes with its last item unacknowledged. The next session of that name must
 get that item, and then at once the one that waits in the queue. With `--control` the first session acknowledges all."""
 
 from cluster import QUEUE, Cluster, Verdict, options, run, say

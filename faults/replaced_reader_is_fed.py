@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, B2: opening a name ends its other sessions. A heavy reader, which a follower feeds, hangs (SIGSTOP), and a
+"""Opening a name ends its other sessions. A heavy reader, which a follower feeds, hangs (SIGSTOP), and a
 replacement opens the same name. No server fails and nothing moves. When the first wakes, it is handed none of the items
 that were put after the replacement had opened. The control, --light, reads too little to get a feed; --no-feeds has
 the same load, and servers that offer none."""

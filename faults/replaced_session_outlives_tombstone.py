@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, B2: opening a name ends its earlier sessions for good, also if the name is erased afterwards.
+"""Opening a name ends its earlier sessions for good, also if the name is erased afterwards.
 
 A writer's put waits at a full queue, and the writer hangs (SIGSTOP). The connector moves. A replacement resumes the
 name, hears that the put has not happened, makes it, and erases the name. Then 1,100 other names come and go at the

@@ -1,4 +1,4 @@
-"""A2: a request that is sent after its client's `resume` is not told that the client has resumed since.
+"""A request that is sent after its client's `resume` is not told that the client has resumed since.
 
 A follower is paused for 2 s. Meanwhile a client resumes at the leader. It then sends a put to the follower: 0.1 s after
 that has woken, or with `--when during` 0.5 s before. The put must complete. With `--control` it is sent 1 s after.

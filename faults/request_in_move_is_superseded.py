@@ -1,4 +1,4 @@
-"""A2: a request follows its port to another shard. Many names resume, and a while later each puts once through another
+"""A request follows its port to another shard. Many names resume, and a while later each puts once through another
 server, while the connector is deployed at one site after another, or with `--event move` is moved. No put may be told
 that its client has resumed since."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A `durability: site` queue goes on inside a site that is cut off, and fails over within 2 s (F1, F3, F6).
+"""A `durability: site` queue goes on inside a site that is cut off, and fails over within 2 s.
 
 Its site is cut off, and with it from the catalog. Its two followers restart, one after the other, and catch up. Then
 its leader is killed. With `--way return` the leader is killed at once and comes back, and what is measured is

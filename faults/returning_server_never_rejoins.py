@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server that comes back learns the catalog from its peers, whichever servers were replaced meanwhile (F8, O11).
+"""A server that comes back learns the catalog from its peers, whichever servers were replaced meanwhile.
 
 s4 is paused. Three servers are added, and the three founders removed. Then s4 goes on, and must become ready.
 `--control` removes only two of the founders.

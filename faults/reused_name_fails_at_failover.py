@@ -1,4 +1,4 @@
-"""A request follows a failover for its timeout, also under a name that was erased or resumed long before (A2).
+"""A request follows a failover for its timeout, also under a name that was erased or resumed long before.
 
 Names are erased (or resumed), and used with success. 12 s later the port's leader is killed, and each name
 sends one put with a timeout of 30 s through a server that it has not used since. All must complete,

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A buffer's ends are on two shards with no server in common. Every copy of the reading end's shard is put back from a
 backup, while the writing end's runs on. That costs what the shard did since. But a put that comes after
-`recover` is delivered or refused (B2). `--control` only restarts the reading end's servers.
+`recover` is delivered or refused. `--control` only restarts the reading end's servers.
 
 With `--way older` the backup is from before the deploy. With `--way recover` the shard is started empty instead.
 With `--way blocks` the files do not look like copies, so that only the neighbour can stop the shard."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Changes that only add readers keep what is held (D2; docs/operations.md: "It gains readers, or loses some. Kept").
+"""Changes that only add readers keep what is held (docs/operations.md: "It gains readers, or loses some. Kept").
 
 A tenant's buffer holds an item. One change adds another tenant, with a filter and a buffer of its own. The next adds a
 plain tap behind the first tenant's buffer. Both must be accepted. With `--control` the new tenant has no filter.

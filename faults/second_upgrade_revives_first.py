@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, F4, operations.md: with right clocks, one backup from a history that was given up replaces nothing.
+"""operations.md: with right clocks, one backup from a history that was given up replaces nothing.
 
 An earlier release (`--old`, its launcher) is upgraded, and taken back as the changelog says: every server gets the
 folder that was copied before. It then hands out 1 and 2, and acknowledges 4 and 5. At the second upgrade s3 has a

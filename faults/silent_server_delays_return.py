@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A library's take that comes during a change counts, also while a follower is silent (W1, S6, B3).
+"""A library's take that comes during a change counts, also while a follower is silent.
 
 One server stands still, as a machine without power does. It leads neither the catalog nor the connector, which has a
 `lossy` before each of its Java readers, and is changed. They take while it stands still, and a put comes 1 s later.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`status` gives the release that a server runs, also while an upgrade waits for a server (O3).
+"""`status` gives the release that a server runs, also while an upgrade waits for a server.
 
 Three servers of an earlier release are stopped, and two start with this one. With `--control` all three do.
 `--old` names the earlier release's bin/tidelock.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M5, F7, B2: one put of 1 MB goes to 12 fifos. Behind each, one step gives it to 60 transformers, each with a fifo,
+"""One put of 1 MB goes to 12 fifos. Behind each, one step gives it to 60 transformers, each with a fifo,
 which is below a step's limit of 64 MiB. What does not fit must wait. No server may die, and the items of a plain
 queue must stay readable, also after a restart. With `--control` the put has 10 KB."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An edit of one number is accepted, or its refusal has a way on that loses nothing (D2, D6).
+"""An edit of one number is accepted, or its refusal has a way on that loses nothing.
 
 A component remembers the last reading that it passed on, and reports the rise when a new one is more than 5 higher.
 The 5 is changed to 3. No rule empties the cell, so the script follows the documented ways on: it takes all items, and

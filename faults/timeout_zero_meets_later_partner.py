@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A take with a timeout of 0 completes only with a writer that was waiting already (A2; docs/api.md#http).
+"""A take with a timeout of 0 completes only with a writer that was waiting already (docs/api.md#http).
 
 A patient writer waits at a far site. A near put is sent 250 ms after each take, and no take may get its item.
 There is no fault. With `--control` no far writer waits.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cell that gains a reader keeps its value, or the refusal has a way on that loses nothing (D2, D6).
+"""A cell that gains a reader keeps its value, or the refusal has a way on that loses nothing.
 
 A `readwrite` keeps a running total behind a filter. One change edits the filter, and more items are added. A later
 change only adds a reader. A `readwrite` never empties, so a refusal is for ever. `--control` leaves out the first edit.

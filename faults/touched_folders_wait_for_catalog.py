@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Without a catalog leader, restarts go on (F6), also if the folders' owner or mode was set meanwhile.
+"""Without a catalog leader, restarts go on, also if the folders' owner or mode was set meanwhile.
 
 A cluster of three grows to six, so that s4's shard has its copies on s4, s5 and s6. It runs a queue with three items.
 All servers stop. Only s4 to s6 and two of the catalog's servers start again, and must give the items. `--way chown`

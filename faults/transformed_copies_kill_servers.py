@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M5, F7: past a shard's share "writers wait". Each connector gives an item to 60 branches, each with a transformer of
+"""Past a shard's share "writers wait". Each connector gives an item to 60 branches, each with a transformer of
 its own and a fifo, so a step stays below its limit of 64 MiB. Each gets two puts of 1 MB. No server may die, and the
 items of a plain queue must stay readable, also after a restart. With `--control` the puts have 10 KB."""
 

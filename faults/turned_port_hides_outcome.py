@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The repeat of a settled put gets its outcome after a change, and never a 4xx, which says that it has not fired (S4).
+"""The repeat of a settled put gets its outcome after a change, and never a 4xx, which says that it has not fired.
 
 A put at `in` is acknowledged and its item taken. A change makes `in` a take port, and the put is repeated.
 `--control` removes the port instead.

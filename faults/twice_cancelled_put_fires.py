@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4, docs/api.md: a put sent as `cancelled` "is refused, even if it could fire, unless a step has it already".
+"""docs/api.md: a put sent as `cancelled` "is refused, even if it could fire, unless a step has it already".
 
 Put 1 waits at a `sync`, and put 2 is only ever sent as cancelled. The client has moved to a second stream, and the
 copy on its first stream arrives last, before that stream ends. A reader then takes twice, and must get only put 1.

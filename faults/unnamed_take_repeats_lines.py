@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C12, changelog: "`take` writes no line twice when a signal, an outage or an expired token stops it". `take --count
+"""changelog: "`take` writes no line twice when a signal, an outage or an expired token stops it". `take --count
 100` without a name feeds a slow pipe. The servers stop, some more lines pass, and Ctrl-C ends it. With the command
 that it prints, each item must be written once. `--control` leaves the servers up, and `--named` gives `take` a
 name."""

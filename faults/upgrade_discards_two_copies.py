@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One empty disk of three loses nothing, also after a crash during an upgrade from 0.2.0 (F4, B2, O8).
+"""One empty disk of three loses nothing, also after a crash during an upgrade from 0.2.0.
 
 A queue holds acknowledged items, and all three copies have them. The servers are stopped and upgraded. Two crash
 just after the first vote for the queue's shard, and start again with their disks intact. As soon as they have heard

@@ -1,4 +1,4 @@
-"""A change that 0.1.0 has recorded finishes by itself, or is called off, after the upgrade (D5, O8, B2).
+"""A change that 0.1.0 has recorded finishes by itself, or is called off, after the upgrade.
 
 On 0.1.0 a queue with 10 items is changed: its take port is renamed, and it becomes `durability: site`. One server has
 just crashed, so the change is recorded and waits (exit 3). All servers are then stopped, upgraded and started. The 10

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An item in a cell ends as one of its connectors would have it end, also if 0.2.0 made the first change (B3, D6, O8).
+"""An item in a cell ends as one of its connectors would have it end, also if 0.2.0 made the first change.
 
 A `variable` holds 1, with a transformer behind it that multiplies by 10. Release 0.2.0 adds the same one before it.
 After the upgrade a change removes the one behind it, which may be refused. `--old` is the launcher of 0.2.0.

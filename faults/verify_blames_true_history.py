@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O14: `verify` exits with 0 for the true history of a healthy server, and with 1 only for a violation.
+"""`verify` exits with 0 for the true history of a healthy server, and with 1 only for a violation.
 
 Three items pass a buffer and a transformer. The middle one is, by `--item`:
   limit     a list of 12,000, on which the expression passes the documented limit, so that it goes to `dead-letter`

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A2: an HTTP request follows failovers and moves for its timeout.
+"""An HTTP request follows failovers and moves for its timeout.
 
 A new name's take waits at an empty queue, through a follower. Meanwhile `--names` other names come and go at the port,
 as throwaway sessions do. Then the leader is killed, or the connector moves, and an item is put. The take must get it.
