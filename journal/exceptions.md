@@ -1,6 +1,6 @@
-# Where the documents promise less than the brief
+# Where the documents narrow the promises
 
-A model review of release 0.2.0 listed each sentence of the documents that narrows one of the brief's five promises. This page says what became of each.
+A model review of release 0.2.0 listed each sentence of the documents that narrows one of the five promises. This page says what became of each.
 
 ## Bugs
 
@@ -22,7 +22,7 @@ These are fixed, or in the README's known issues.
 | "Exactly once" is about outcomes; a line that `take` wrote to a pipe is gone even if unread | Whoever sends the last message cannot know that it arrived. The receiver has to repeat, or save its `seq` with its work. |
 | A request counts against a `lossy` or a priority only once it is saved | Before that, a crash leaves nothing that tells it from one that is still on its way. |
 | A gRPC repeat without `waited_ms` goes to the back | The same: only the client still knows its age. The three libraries send it. |
-| A port is in doubt until the deciding shard answers | The step needs a part that is out of reach, and either guess could halve it. The brief asks for the delay. |
+| A port is in doubt until the deciding shard answers | The step needs a part that is out of reach, and either guess could halve it. Promise 4 asks for the delay. |
 | A `lossy` or a low input waits while its region is partly unseen | The same promise: the unseen part may hold the request that forbids the step. |
 | Two servers stop while either is down | The survivor cannot tell a crash from a cut, and both would go on. |
 | A writer with a late vote is passed over meanwhile | A late server looks like one that has stopped, and no step may wait for a part that it does not need. The writer keeps its place. |
