@@ -66,7 +66,8 @@ class ServerLoopTest {
 
     @Test
     void aStrandLeavesTheLoopOnlyWhileItIsBusyAndCoresAreToSpare() {
-        try (var few = ServerLoop.start(2);
+        try (var few = ServerLoop.start(1);
+                var two = ServerLoop.start(2);
                 var many = ServerLoop.start(4)) {
             Executor confined = few.strand();
             Executor free = many.strand();
@@ -74,6 +75,7 @@ class ServerLoopTest {
 
             Runnable work = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
             assertThat(threadAfter(confined, work)).startsWith("loop");
+            assertThat(threadAfter(two.strand(), work)).startsWith("strand");
             assertThat(threadAfter(free, work)).startsWith("strand");
 
             Await.eventually(() -> assertThat(threadAfter(free, () -> {})).startsWith("loop"));

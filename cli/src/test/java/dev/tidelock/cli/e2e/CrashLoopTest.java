@@ -24,7 +24,11 @@ class CrashLoopTest {
                     new ProcessBuilder("tar", "-C", cluster.directory().toString(), "-xJf", sample.toString()).start();
             assertThat(tar.waitFor()).as("tar, which needs xz").isZero();
             Cli cli = cluster.cli();
-            cli.with("TIDELOCK_JAVA_OPTS", "-Xmx256m").ok("up", "--dir", cluster.directory());
+            cli.with("TIDELOCK_JAVA_OPTS", "-Xmx256m")
+                    .run("up", "--dir", cluster.directory())
+                    .exits(1);
+            cli.ok("adopt", "--yes");
+            cluster.restart();
 
             for (String port : new String[] {"fan/out[1]", "fan/out[700]"}) {
                 assertThat(cli.ok("take", port).json().path("document").asText())

@@ -93,7 +93,7 @@ class StoredSamplesTest {
     @ParameterizedTest
     @MethodSource("samples")
     void aReleasesDataOpensWhole(Path sample) throws IOException, InterruptedException {
-        try (TestCluster started = TestCluster.start(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
+        try (TestCluster started = TestCluster.adopt(Layout.onFreePorts(3), directory -> unpack(sample, directory))) {
             cluster = started;
             for (String line : Files.readAllLines(file("outcomes.jsonl"))) {
                 kept.add(Json.MAPPER.readValue(line, Outcome.class));

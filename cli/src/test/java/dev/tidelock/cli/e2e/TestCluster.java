@@ -1,6 +1,7 @@
 package dev.tidelock.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -66,14 +67,23 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public static TestCluster start(Layout layout) throws IOException, InterruptedException {
-        return start(layout, _ -> {});
+        return start(layout, _ -> {}, false);
     }
 
-    /** Starts on whatever {@code preparation} has left in the cluster's folder. */
-    public static TestCluster start(Layout layout, Preparation preparation) throws IOException, InterruptedException {
+    /** Adopts the folders that {@code preparation} has copied into the cluster's. */
+    public static TestCluster adopt(Layout layout, Preparation preparation) throws IOException, InterruptedException {
+        return start(layout, preparation, true);
+    }
+
+    private static TestCluster start(Layout layout, Preparation preparation, boolean adopts)
+            throws IOException, InterruptedException {
         TestCluster started = new TestCluster(layout);
         try {
             preparation.fill(started.directory());
+            if (adopts) {
+                assertThatThrownBy(started::restart).hasMessageContaining("tidelock adopt");
+                started.cli().ok("adopt", "--yes");
+            }
             started.restart();
             return started;
         } catch (IOException | InterruptedException | RuntimeException e) {
