@@ -241,7 +241,15 @@ final class Expression {
     }
 
     private ExpressionException failure(Exception cause) {
-        return new ExpressionException(
-                text, String.valueOf(cause.getMessage()).replaceFirst("^evaluation error[^ ]*( at \\S+)? ", ""));
+        String reason = String.valueOf(cause.getMessage()).replaceFirst("^evaluation error[^ ]*( at \\S+)? ", "");
+        if (reason.isEmpty() && cause instanceof CelEvaluationException failed) {
+            // The JVM drops the message of an arithmetic exception that compiled code throws often.
+            reason = switch (failed.getErrorCode()) {
+                case DIVIDE_BY_ZERO -> "/ by zero";
+                case NUMERIC_OVERFLOW -> "long overflow";
+                default -> failed.getErrorCode().name();
+            };
+        }
+        return new ExpressionException(text, reason);
     }
 }

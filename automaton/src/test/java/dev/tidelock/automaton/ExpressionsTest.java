@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import dev.tidelock.model.Value;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -120,6 +122,25 @@ class ExpressionsTest {
         assertThatThrownBy(() -> apply("value + 1", "9223372036854775807")).hasMessageContaining("overflow");
         assertThatThrownBy(() -> apply("value * 1.5", "10")).hasMessageContaining("overload");
         assertThat(apply("double(value) * 1.5", "10")).isEqualTo("15.0");
+    }
+
+    @Test
+    void anErrorKeepsItsCauseHoweverOftenItRecurs() {
+        assertThat(errors("1 / (value - 1)")).singleElement().asString().endsWith("by zero");
+        assertThat(errors("value + 9223372036854775807")).singleElement().asString().endsWith("overflow");
+    }
+
+    private static Set<String> errors(String text) {
+        Expression expression = Expressions.compile(text, VALUE);
+        Set<String> errors = new HashSet<>();
+        for (int run = 0; run < 200_000; run++) {
+            try {
+                var _ = expression.apply(new Effort(), Value.json(run % 10 == 0 ? "1" : "0"));
+            } catch (ExpressionException e) {
+                errors.add(e.getMessage());
+            }
+        }
+        return errors;
     }
 
     @Test
