@@ -212,3 +212,21 @@ A model tester that had written none of them read the changed tests and scripts.
 | `touched_folders_wait_for_catalog` starts most of the catalog's servers. | Not restored: a shard whose copies all restart now waits for them. |
 
 The others follow generations, versions and stops, or went with the mechanisms that they drove.
+
+## From b2ba1930 to 37dfdb1d
+
+A model reviewer that had written none of them read the changed tests and oracles. Of deleted test classes it compared only the cases' names.
+
+| Less strict | Now |
+|---|---|
+| `ArchitectureTest` let all of an engine's host read the time of day, its monotonic clock too. | Only the one method may. Its value reaches only ages and a dead letter's date. |
+| `MemoryTest` lost `syncfifo1`, chained holders, one item's 80 copies across shards, and the reader that polls. Its fan shrank from 60 by 3 to 40 by 2. | `EvictionTest` has them all, and they pass. |
+| `MemoryTest` let a writer on a full shard stop anywhere from 2 to 13 items. | 2 or 3. |
+| `BackPressureTest` asked only for the status of the repeat from disk. | The items differ, and it must be the first. |
+| `noTakeTimesOutBecauseItsItemWasBeyondTheOffer` passed without its fix. | A rival writer makes the readers' fragment decide. It fails without the fix, which is a planted bug. |
+| `OutcomesTest` wanted `unknown` 300 ms after a timeout in doubt. | Not restored: a stream now waits for the verdict while the coordinator is heard. Two new cases want an answer within 1 s otherwise. |
+| The timed seeds' disk is quick and sound. | Not restored: five seeds in 2,000 really broke the bound on a slow or failing disk. The docs leave a read's time out of the bound. |
+| A new leader may wait 1.8 s for its neighbours, not 1.2. Fewer clients fit a shard, and a hoarder gets more of a pool. | Not restored: these are the new rules. |
+
+`WaitBound` rightly skips a put that an expression refused, since it went to nobody. `Vigil` rightly skips a port that saves nothing after a change: the list of saving ports may have more than it needs,
+depending on the placement, and `SavingPortsTest` checks that none has too few. `Connection` treats a session whose failure is yet to be told like one that has ended.

@@ -8,9 +8,9 @@ import dev.tidelock.model.Value;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -127,7 +127,10 @@ class ExpressionsTest {
     @Test
     void anErrorKeepsItsCauseHoweverOftenItRecurs() {
         assertThat(errors("1 / (value - 1)")).singleElement().asString().endsWith("by zero");
-        assertThat(errors("value + 9223372036854775807")).singleElement().asString().endsWith("overflow");
+        assertThat(errors("value + 9223372036854775807"))
+                .singleElement()
+                .asString()
+                .endsWith("overflow");
     }
 
     private static Set<String> errors(String text) {

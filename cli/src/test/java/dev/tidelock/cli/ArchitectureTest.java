@@ -118,10 +118,13 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(packages("engine"), packages("cluster.shard"), packages("replication"))
-                .and()
-                .doNotHaveFullyQualifiedName("dev.tidelock.cluster.shard.EngineHost$Services")
                 .should()
-                .accessTargetWhere(describe("it is the time of day", access -> isOneOf(TIME_OF_DAY, access)))
+                .accessTargetWhere(describe(
+                        "it is the time of day",
+                        access -> isOneOf(TIME_OF_DAY, access)
+                                && !access.getOrigin()
+                                        .getFullName()
+                                        .equals("dev.tidelock.cluster.shard.EngineHost$Services.epochMillis(long)")))
                 .because("a wrong clock must not change the order of service, or choose between histories")
                 .check(PRODUCT);
         assertThat(Stream.of(

@@ -285,9 +285,10 @@ class BacklogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"in=0 x=0 out=1", "in=1 x=1 out=0"})
+    @ValueSource(strings = {"in=0 x=0 out=1 idle=2", "in=1 x=1 out=0 idle=2"})
     void noTakeTimesOutBecauseItsItemWasBeyondTheOffer(String placement) {
-        Lockstep cluster = new Lockstep(QUEUE, placement);
+        // The idle writer makes the readers' fragment decide, so it sees the buffer only through offers.
+        Lockstep cluster = new Lockstep("(in, idle, out) { fifo<99>(in, x) sync(x, out) sync(idle, out) }", placement);
         Collections.nCopies(12, Value.json("\"%s\"".formatted("x".repeat(1_000_000))))
                 .forEach(cluster.open("in")::put);
         List<Service> readers = IntStream.range(0, 12)

@@ -126,20 +126,80 @@ class EvictionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void copiesThatStepsMakeOfOneItemReachEveryReader(boolean oneByOne) {
-        Shard shard = new Shard("""
-                (in, out[1..40]) { for i = 1..40 {
-                  fifo1(in, a[i][0])
-                  for k = 1..2 { transformer<"[value]">(a[i][k - 1], b[i][k]) fifo1(b[i][k], a[i][k]) }
-                  sync(a[i][2], out[i])
-                } }""", "");
-        shard.fill(List.of(shard.cluster.open("in")), items(1, 1_000_000));
-        List<Service> readers = shard.open("out", 40);
+    @ValueSource(
+            strings = {
+                "syncfifo1(in[i], out[i])",
+                "{ fifo1(in[i], m[i]) transformer<\"value\">(m[i], n[i]) fifo1(n[i], out[i]) }"
+            })
+    void otherHoldersStayWithinTheLimitAndCanAllBeEmptied(String each) {
+        Shard shard = new Shard(row(50, each), "");
+        List<Service> writers = shard.open("in", 50);
+        Runnable repeat = () -> writers.stream()
+                .filter(writer -> writer.completions() == 0 && shard.cluster.millis() % 50 == 0)
+                .forEach(writer -> writer.session.put(1, text(MEBIBYTE - 100), Session.NO_TIMEOUT));
+        long fullMillis = shard.cluster.millis() + 200;
+        shard.until(() -> shard.cluster.millis() >= fullMillis, repeat);
+
+        List<Service> readers = shard.open("out", 50);
+        readers.forEach(Service::take);
+        shard.until(() -> completions(readers) == 50, () -> {
+            repeat.run();
+            readers.forEach(reader -> reader.session.done(reader.completions()));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, true", "3, false"})
+    void copiesThatStepsMakeOfOneItemReachEveryReader(int stages, boolean oneByOne) {
+        Shard shard = fanOfCopies(stages);
+        List<Service> readers = shard.open("out", 60);
         if (oneByOne) {
             readers.reversed().forEach(reader -> shard.drain(List.of(reader), 1));
         }
         shard.drain(readers, 1);
+    }
+
+    @Test
+    void aReaderThatOnlyPollsGetsItsCopy() {
+        Shard shard = fanOfCopies(3);
+        Service reader = shard.cluster.open("out[60]");
+        shard.run(200);
+
+        reader.poll(0);
+        shard.run(100);
+
+        assertThat(reader.completions()).isOne();
+    }
+
+    private static Shard fanOfCopies(int stages) {
+        Shard shard = new Shard("""
+                (in, out[1..60]) { for i = 1..60 {
+                  fifo1(in, a[i][0])
+                  for k = 1..%1$d { transformer<"[value]">(a[i][k - 1], b[i][k]) fifo1(b[i][k], a[i][k]) }
+                  sync(a[i][%1$d], out[i])
+                } }""".formatted(stages), "");
+        shard.fill(List.of(shard.cluster.open("in")), items(1, 1_000_000));
+        return shard;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fifo1(in, a[i]) sync(a[i], b[i]) fifo1(b[i], out[i])",
+                "fifo1(in, a[i]) transformer<\"[value]\">(a[i], b[i]) fifo1(b[i], out[i])",
+                "fifo<9>(in, b[i]) sync(b[i], out[i])"
+            })
+    void eachReaderOnAFullShardGetsItsCopyFromAnother(String each) {
+        String nodes = (each.contains("a[") ? "a[%1$d]=1 " : "") + "b[%1$d]=0 out[%1$d]=0";
+        Shard shard = new Shard(
+                "(in, out[1..80]) { for i = 1..80 { " + each + " } }",
+                IntStream.rangeClosed(1, 80).mapToObj(nodes::formatted).collect(joining(" ", "in=1 ", "")));
+        shard.mostBytes += 16 * MEBIBYTE;
+        shard.fill(List.of(shard.cluster.open("in")), items(1, 1_000_000));
+        shard.run(500);
+
+        shard.open("out", 80).reversed().forEach(reader -> shard.drain(List.of(reader), 1));
+        assertThat(shard.cluster.millis()).isLessThan(2000);
     }
 
     @ParameterizedTest

@@ -58,7 +58,7 @@ class MemoryTest {
         cluster.run(500, () -> a.keepOpen(1, bytes(100_000)));
         int heldAt = a.completions();
         if (cluster.shardOf("b") == cluster.shardOf("in")) {
-            assertThat(heldAt).isBetween(2, 13);
+            assertThat(heldAt).isBetween(2, 3);
         }
 
         drain(cluster, "out", in.completions());

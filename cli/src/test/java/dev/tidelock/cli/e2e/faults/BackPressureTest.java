@@ -53,22 +53,23 @@ class BackPressureTest {
 
     private void aReaderHoardsItsOutcomes(int megabytes) throws IOException, InterruptedException {
         witness.deploy("hoard", PIPE.formatted("hoard"), "[{nodes: '*', site: b}]");
-        String put = "{\"port\":\"hoard/in\",\"client\":\"w\",\"seq\":%d,\"value\":\"" + "x".repeat(1_000_000) + "\"}";
+        String padding = "x".repeat(1_000_000);
+        String put = "{\"port\":\"hoard/in\",\"client\":\"w\",\"seq\":%d,\"value\":\"%d" + padding + "\"}";
         String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":30000,\"done\":%d}";
         for (int seq = 1; seq <= megabytes; seq++) {
-            assertThat(answer("put", put.formatted(seq))).isEqualTo(200);
-            assertThat(answer("take", take.formatted(seq, 0))).isEqualTo(200);
+            assertThat(answer("put", put.formatted(seq, seq)).status()).isEqualTo(200);
+            assertThat(answer("take", take.formatted(seq, 0)).status()).isEqualTo(200);
         }
         witness.awaitProgress();
-        assertThat(answer("take", take.formatted(1, 0)))
+        assertThat(answer("take", take.formatted(1, 0)).body().path("value").asText())
                 .as("the repeat of the first take")
-                .isEqualTo(200);
+                .isEqualTo(1 + padding);
     }
 
-    private int answer(String operation, String request) {
+    private TestCluster.Reply answer(String operation, String request) {
         return await().atMost(Cli.PATIENCE)
                 .pollDelay(Duration.ZERO)
-                .until(() -> cluster.post("s2", operation, request).status(), status -> status != 503);
+                .until(() -> cluster.post("s2", operation, request), reply -> reply.status() != 503);
     }
 
     private void writersFloodSlowReaders() throws IOException {
