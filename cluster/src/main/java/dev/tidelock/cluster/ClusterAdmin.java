@@ -61,6 +61,9 @@ public interface ClusterAdmin {
     /** Moves every copy off a server, and returns once it holds none. */
     Membership.Reply drain(Membership.Drain request);
 
+    /** Has a server lead nothing, and waits a few seconds for its leads to move. */
+    Membership.Reply demote(Membership.Demote request);
+
     /** Drains a server, which may be down, and then forgets it. */
     Membership.Reply remove(Membership.Remove request);
 

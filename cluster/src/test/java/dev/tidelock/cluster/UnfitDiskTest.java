@@ -3,15 +3,11 @@ package dev.tidelock.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import com.google.common.reflect.Reflection;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Deadline;
-import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -22,21 +18,6 @@ class UnfitDiskTest {
 
     @TempDir
     Path directory;
-
-    /** The real disk, or one of its files, with something to do before each write. */
-    private static <T> T intercepted(Class<T> type, T real, Callable<?> beforeWrite) {
-        return Reflection.newProxy(type, (_, method, arguments) -> {
-            if (method.getName().equals("write")) {
-                beforeWrite.call();
-            }
-            try {
-                Object result = method.invoke(real, arguments);
-                return result instanceof Disk.File file ? intercepted(Disk.File.class, file, beforeWrite) : result;
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
-    }
 
     private static void awaitRunningWithout(TestCluster cluster, String server) {
         Status.Reply status = cluster.awaitStatus(found -> found.shards().size() == 4
@@ -57,7 +38,7 @@ class UnfitDiskTest {
         var hanging = new AtomicBoolean();
         var mended = new CompletableFuture<Boolean>();
         try (TestCluster cluster = new TestCluster(directory, REPLACE_AFTER, "a1", "b1", "c1", "c2")) {
-            cluster.disks.put("c2", intercepted(Disk.class, Disk.LOCAL, () -> hanging.get() && mended.get()));
+            cluster.disks.put("c2", InterceptedDisk.before("write", () -> hanging.get() && mended.get()));
             cluster.start("a1", "b1", "c1", "c2");
             cluster.awaitWhole();
             try {
@@ -77,7 +58,7 @@ class UnfitDiskTest {
         var stuck = new AtomicBoolean();
         var mended = new CompletableFuture<Boolean>();
         try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
-            cluster.disks.put("c1", intercepted(Disk.class, Disk.LOCAL, () -> {
+            cluster.disks.put("c1", InterceptedDisk.before("write", () -> {
                 boolean hangs =
                         hanging.get() && Thread.currentThread().getName().equals("steward");
                 stuck.compareAndSet(false, hangs);
@@ -101,7 +82,7 @@ class UnfitDiskTest {
     @Test
     void aShardFormsWithoutAServerThatJoinsWithAFullDisk() {
         try (TestCluster cluster = TestCluster.start(directory, REPLACE_AFTER, "a1", "b1", "c1")) {
-            cluster.disks.put("c2", intercepted(Disk.class, Disk.LOCAL, () -> {
+            cluster.disks.put("c2", InterceptedDisk.before("write", () -> {
                 throw new IOException("No space left on device");
             }));
             cluster.start("c2");
@@ -114,7 +95,7 @@ class UnfitDiskTest {
     void evenIfAConnectorIsPlacedOnItBeforeTheDiskFails() {
         var placed = new CompletableFuture<Boolean>();
         try (TestCluster cluster = TestCluster.start(directory, Duration.ofSeconds(2), "a1", "b1", "c1")) {
-            cluster.disks.put("d1", intercepted(Disk.class, Disk.LOCAL, () -> {
+            cluster.disks.put("d1", InterceptedDisk.before("write", () -> {
                 placed.get();
                 throw new IOException("No space left on device");
             }));

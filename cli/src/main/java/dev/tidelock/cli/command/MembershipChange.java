@@ -3,7 +3,7 @@ package dev.tidelock.cli.command;
 import dev.tidelock.cluster.api.Membership;
 import picocli.CommandLine.Mixin;
 
-/** What the commands that move copies between servers share. */
+/** What the commands that move copies or leads between servers share. */
 final class MembershipChange {
     @Mixin
     ClusterOption cluster;

@@ -59,6 +59,7 @@ public final class RootCommand {
             BackupCommand.class,
             RestoreCommand.class,
             BalancerCommand.class,
+            DemoteCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             RecoverCommand.class,

@@ -37,7 +37,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with 1 unless every shard has a leader and all its copies, and no connector has a problem.")
+                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow, and no connector has a problem.")
     boolean check;
 
     @Mixin
@@ -59,8 +59,16 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static List<String> problems(Status.Reply status) {
-        return status.connectors().stream()
-                .flatMap(connector -> connector.problems().stream())
+        return Stream.concat(
+                        slowServers(status).stream(),
+                        status.connectors().stream().flatMap(connector -> connector.problems().stream()))
+                .toList();
+    }
+
+    private static List<String> slowServers(Status.Reply status) {
+        return status.servers().stream()
+                .filter(server -> server.reason() != null)
+                .map(server -> "server " + server.id() + " is slow, since " + server.reason())
                 .toList();
     }
 
@@ -68,6 +76,9 @@ final class StatusCommand implements Callable<Integer> {
         if (!healthy(status)) {
             return "Degraded: %s unavailable, %d under-replicated."
                     .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated());
+        }
+        if (!slowServers(status).isEmpty()) {
+            return "Degraded: the shards are whole, but a server is slow.";
         }
         return problems(status).isEmpty()
                 ? "Healthy: every shard has a leader, and every copy has caught up."

@@ -60,6 +60,8 @@ public final class AdminDesk implements ClusterAdmin {
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONFIRM_PATIENCE = Duration.ofSeconds(1);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
+    private static final Duration DEMOTE_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration DEMOTE_POLL = Duration.ofMillis(100);
     private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
     /** Beyond this many, the catalog's leader asks the servers for their status: it has connections to all already. */
     private static final int MAX_ASKED_DIRECTLY = 64;
@@ -185,6 +187,32 @@ public final class AdminDesk implements ClusterAdmin {
     @Override
     public Membership.Reply drain(Membership.Drain request) {
         return change(Controller.DRAIN, Subject.server(request.server()), request, DRAIN_PATIENCE);
+    }
+
+    @Override
+    public Membership.Reply demote(Membership.Demote request) {
+        String server = request.server();
+        Membership.Reply reply = change(Controller.DEMOTE, Subject.server(server), request, DEPLOY_PATIENCE);
+        Deadline deadline = Deadline.after(DEMOTE_PATIENCE);
+        List<String> led = request.undo() ? List.of() : ledBy(server);
+        while (!led.isEmpty() && !deadline.passed() && !Waiting.stopping()) {
+            Waiting.sleep(DEMOTE_POLL);
+            led = ledBy(server);
+        }
+        return led.isEmpty()
+                ? reply
+                : new Membership.Reply(
+                        server,
+                        reply.message() + ", but leads " + String.join(", ", led)
+                                + " while no other copy can take over");
+    }
+
+    private List<String> ledBy(String server) {
+        Census census = Census.take(view.get(), calls, List.of(server), false);
+        return census.catalog().shards().stream()
+                .filter(shard -> census.leader(shard.id()).isPresent())
+                .map(shard -> Shard.label(shard.id()))
+                .toList();
     }
 
     @Override

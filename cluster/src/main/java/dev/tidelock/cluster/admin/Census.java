@@ -19,6 +19,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.slow.Symptom;
 import dev.tidelock.model.Connector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -204,6 +205,7 @@ final class Census {
     private Status.ServerStatus status(Enrolment enrolment) {
         Server server = enrolment.server();
         Queries.Survey survey = surveys.get(server.id());
+        Symptom slow = whySlow(server.id());
         return new Status.ServerStatus(
                 server.id(),
                 server.site(),
@@ -211,9 +213,27 @@ final class Census {
                 server.address(),
                 server.http(),
                 survey != null,
-                enrolment.state().name().toLowerCase(Locale.ROOT),
+                state(enrolment),
+                slow == null ? null : slow.words(),
                 survey == null ? enrolment.version() : survey.release(),
                 Subject.server(server.id()).versionIn(catalog));
+    }
+
+    private String state(Enrolment enrolment) {
+        String server = enrolment.server().id();
+        if (enrolment.state() == Enrolment.State.ACTIVE && !mayLead(server)) {
+            return whySlow(server) != null ? "slow" : "demoted";
+        }
+        return enrolment.state().name().toLowerCase(Locale.ROOT);
+    }
+
+    private boolean mayLead(String server) {
+        return whySlow(server) == null && !catalog.isDemoted(server);
+    }
+
+    private @Nullable Symptom whySlow(String server) {
+        Queries.Survey survey = surveys.get(server);
+        return survey == null ? null : survey.slow();
     }
 
     private Status.ShardStatus status(Shard shard) {
@@ -266,7 +286,7 @@ final class Census {
         String preferred = shard.preferred();
         if (needs.isEmpty() && lead == null) {
             needs.add("an election");
-        } else if (needs.isEmpty() && lead != null && !lead.used() && !preferred.equals(leader)) {
+        } else if (needs.isEmpty() && lead != null && !lead.used() && !preferred.equals(leader) && mayLead(preferred)) {
             // A new cluster is not ready before this, or its first clients would meet the handover.
             needs.add("server " + preferred + " to take the lead");
         }

@@ -12,6 +12,9 @@ public final class Membership {
     /** With {@code undo}, the server takes copies again. */
     public record Drain(String server, boolean undo) {}
 
+    /** Has a server lead nothing. With {@code undo}, it leads again. */
+    public record Demote(String server, boolean undo) {}
+
     /** Forgets a server. */
     public record Remove(String server) {}
 

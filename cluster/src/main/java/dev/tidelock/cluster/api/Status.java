@@ -24,7 +24,13 @@ public record Status(@Nullable String connector) {
             List<ConnectorStatus> connectors,
             boolean unconfirmed) {}
 
-    /** {@code state} is "active", "draining" or "away"; an away server's copies are being made again elsewhere. */
+    /**
+     * One server.
+     *
+     * @param state "active", "slow", "demoted", "draining" or "away". A slow or demoted server leads only where no other
+     *     can, and an away server's copies are being made again elsewhere.
+     * @param reason why it is slow, in words; null if it is not
+     */
     public record ServerStatus(
             String id,
             String site,
@@ -33,6 +39,7 @@ public record Status(@Nullable String connector) {
             String http,
             boolean up,
             String state,
+            @Nullable String reason,
             String version,
             String ifVersion) {}
 

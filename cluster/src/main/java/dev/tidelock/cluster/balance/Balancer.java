@@ -55,7 +55,7 @@ public final class Balancer {
         }
     }
 
-    private record Heard(double at, int machineCores, Set<Integer> led) {}
+    private record Heard(double at, int machineCores, Set<Integer> led, boolean demoted) {}
 
     private final Demands demands = new Demands();
     private final Corrections corrections = new Corrections();
@@ -166,7 +166,7 @@ public final class Balancer {
         loads.forEach((id, load) -> {
             Server server = catalog.server(id);
             if (server != null) {
-                heard.put(id, new Heard(now, load.usage().machineCores(), load.led()));
+                heard.put(id, new Heard(now, load.usage().machineCores(), load.led(), load.demoted()));
                 machines.computeIfAbsent(server.machine(), _ -> new ArrayList<>())
                         .add(load.usage());
             }
@@ -221,7 +221,7 @@ public final class Balancer {
                 catalog,
                 capacities,
                 corrections.all(),
-                Set.copyOf(heard.keySet()),
+                Set.copyOf(Maps.filterValues(heard, last -> !last.demoted()).keySet()),
                 leaders,
                 Map.copyOf(demands.all()),
                 underWay.stream().map(entry -> entry.decision).toList(),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capacities by machine, in cores
  * @param corrections by machine, the cores to add to what its traffic is reckoned to take
- * @param present the servers that have answered lately
+ * @param present the servers that have answered lately, and may lead
  * @param leaders by shard, where one is known
  * @param underWay decisions that the catalog may not show yet
  * @param disturbed connectors that are moving, or catching up after that

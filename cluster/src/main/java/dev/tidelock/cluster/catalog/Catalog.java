@@ -34,6 +34,9 @@ public record Catalog(
     /** The setting that says whether the balancer is on. */
     static final String BALANCING = "balancing";
 
+    /** Followed by a server's id, the setting that says whether an operator has demoted it. */
+    static final String DEMOTED = "demoted ";
+
     public Catalog {
         if (format < 1 || format > FORMAT) {
             throw new UnknownFormatException("the catalog", format, FORMAT);
@@ -118,6 +121,11 @@ public record Catalog(
 
     public boolean balancing() {
         return !"false".equals(settings.get(BALANCING));
+    }
+
+    /** Whether an operator wants the server to lead nothing. */
+    public boolean isDemoted(String server) {
+        return Boolean.parseBoolean(settings.get(DEMOTED + server));
     }
 
     public @Nullable Server server(String id) {

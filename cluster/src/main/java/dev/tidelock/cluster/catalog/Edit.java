@@ -128,6 +128,12 @@ public final class Edit {
         set(Catalog.BALANCING, Boolean.toString(on));
     }
 
+    public void setDemoted(String server, boolean demoted) {
+        if (demoted != base.isDemoted(server)) {
+            set(Catalog.DEMOTED + server, Boolean.toString(demoted));
+        }
+    }
+
     /** See {@link History#awaits}. */
     public void noteHeard(String server) {
         set(History.HEARD + server, Long.toString(version));

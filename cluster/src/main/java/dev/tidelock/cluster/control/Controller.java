@@ -70,6 +70,8 @@ public final class Controller implements Copy.CatalogDuty {
             new Method<>("undeploy", Undeploy.class, Undeploy.Reply.class);
     public static final Method<Membership.Drain, Membership.Reply> DRAIN =
             new Method<>("drain", Membership.Drain.class, Membership.Reply.class);
+    public static final Method<Membership.Demote, Membership.Reply> DEMOTE =
+            new Method<>("demote", Membership.Demote.class, Membership.Reply.class);
     public static final Method<Membership.Remove, Membership.Reply> REMOVE =
             new Method<>("remove-server", Membership.Remove.class, Membership.Reply.class);
 
@@ -168,6 +170,10 @@ public final class Controller implements Copy.CatalogDuty {
                 request -> Subject.server(request.server()),
                 (term, request) -> term.departures().undoIfAsked(request),
                 (term, request, _) -> term.departures().drain(request));
+        serveChange(
+                DEMOTE,
+                request -> Subject.server(request.server()),
+                (term, request, _) -> term.departures().demote(request));
         serveChange(
                 REMOVE,
                 request -> Subject.server(request.server()),

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Drains and removes servers. It only records the wish; {@link Repairs} moves the copies. */
+/** Demotes, drains and removes servers. It only records the wish: leaders hand over, and {@link Repairs} moves the copies. */
 final class Departures {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -27,13 +27,26 @@ final class Departures {
         this.view = view;
     }
 
-    Membership.Reply drain(Membership.Drain request) {
+    Membership.Reply demote(Membership.Demote request) {
         String server = request.server();
+        var _ = requireMember(server);
+        writer.update(edit -> edit.setDemoted(server, !request.undo()));
+        return new Membership.Reply(
+                server, "server " + server + (request.undo() ? " may lead again" : " is demoted until this is undone"));
+    }
+
+    private Enrolment.State requireMember(String server) {
         Enrolment.State state = writer.committed().requireServer(server).state();
         if (state == Enrolment.State.REMOVED) {
             writer.confirm();
             throw refuse("server " + server + " was removed; to add it again, start it with an empty data folder");
         }
+        return state;
+    }
+
+    Membership.Reply drain(Membership.Drain request) {
+        String server = request.server();
+        Enrolment.State state = requireMember(server);
         if (request.undo()) {
             undoIfAsked(request);
             return new Membership.Reply(
@@ -62,6 +75,7 @@ final class Departures {
         writer.update(edit -> {
             requireLeaving(edit.base(), server);
             edit.put(edit.base().requireServer(server).in(Enrolment.State.REMOVED));
+            edit.setDemoted(server, false);
             edit.base().shards().stream()
                     .filter(shard -> server.equals(shard.home()))
                     .forEach(shard -> edit.put(shard.withHome(null)));

@@ -142,6 +142,9 @@ final class Moves {
             throw refuse(
                     "server " + server + (state == Enrolment.State.ACTIVE ? " is down" : " is drained or removed"));
         }
+        if (catalog.isDemoted(server)) {
+            throw refuse("server " + server + " is demoted; run `demote " + server + " --undo` first");
+        }
         List<Shard> shards = Mobility.shardsOf(catalog, server);
         if (shards.isEmpty() || shards.getFirst().siteDurable()) {
             throw refuse("server " + server + " has no shard of its own; `status` shows those that have");

@@ -182,7 +182,8 @@ public final class Restores {
         Shard shard = Objects.requireNonNull(writer.committed().shards().get(id));
         return !shard.intended().stream().allMatch(attendance::present)
                 || (!shard.moving()
-                        && shard.preferred().equals(claims.leader(id))
+                        && (shard.preferred().equals(claims.leader(id))
+                                || writer.committed().isDemoted(shard.preferred()))
                         && claims.confirmedWithin(id, SHARD_PATIENCE));
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.load;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tidelock.cluster.slow.ClientContact;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,11 @@ public final class Audience {
     }
 
     private final Set<Client> clients = ConcurrentHashMap.newKeySet();
+    private final ClientContact contact = new ClientContact();
+
+    public ClientContact contact() {
+        return contact;
+    }
 
     /** Counts a client until the result is run. Its round trip is 0 while that is not known. */
     public Runnable add(String connector, int shard, LongSupplier roundTripNanos) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Measures this server's load. It does so only when asked, and steps never wait for it. */
@@ -40,7 +41,8 @@ public final class Meter {
 
     private record Led(Leadership term, Recent<Counts> counts) {}
 
-    private final Audience audience = new Audience();
+    private final Audience audience;
+    private final BooleanSupplier demoted;
     private final Copies copies;
     private final CatalogView view;
     private final Tally tally;
@@ -48,7 +50,9 @@ public final class Meter {
     private final Recent<Processor.Totals> usage = new Recent<>();
     private final Map<Integer, Led> led = new ConcurrentHashMap<>();
 
-    public Meter(Copies copies, CatalogView view, Tally tally) {
+    public Meter(Copies copies, CatalogView view, Tally tally, Audience audience, BooleanSupplier demoted) {
+        this.audience = audience;
+        this.demoted = demoted;
         this.copies = copies;
         this.view = view;
         this.tally = tally;
@@ -96,7 +100,7 @@ public final class Meter {
         List<PartLoad> parts = new ArrayList<>();
         Map<Audience.Seat, String> sites = audience.sites(request.site(), request.nanosBySite());
         led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span, sites));
-        return new ServerLoad(used, Set.copyOf(led.keySet()), parts);
+        return new ServerLoad(used, Set.copyOf(led.keySet()), parts, demoted.getAsBoolean());
     }
 
     private Recent.At<Processor.Totals> read() {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param led the shards that it leads
  * @param parts those that run on them
+ * @param demoted whether it should lead nothing
  */
-public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts) {
+public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts, boolean demoted) {
     /**
      * One part.
      *

@@ -10,5 +10,7 @@ public final class Channels {
     /** Calls of their own, so that no other call waits behind a chunk. */
     public static final int CHUNKS = 4;
 
+    public static final int PROBES = 5;
+
     private Channels() {}
 }

@@ -4,13 +4,19 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.slow.SlowWatch;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +27,7 @@ final class Handovers {
     private static final Duration FLAP_WINDOW = Duration.ofMinutes(1);
     private static final int MAX_DOUBLINGS = 5;
     private static final Duration PARTING_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration WARMING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration BROKEN_PAUSE = Duration.ofMillis(500);
 
     /** The state of one shard's way back to its preferred leader. */
@@ -29,6 +36,10 @@ final class Handovers {
         Deadline due;
 
         CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
+
+        /** The handover by which a demoted server gives the shard up. It does not wait for a return's warm-up. */
+        CompletableFuture<Void> parting = CompletableFuture.completedFuture(null);
+
         Deadline calm = Deadline.after(Duration.ZERO);
         int doublings;
 
@@ -42,10 +53,12 @@ final class Handovers {
     private final String self;
     private final Copies copies;
     private final WarmUps warmUps;
+    private final SlowWatch slowWatch;
     private final Duration returnAfter;
     private final Map<Integer, Return> returns = new HashMap<>();
 
-    Handovers(String self, Copies copies, WarmUps warmUps, Duration returnAfter) {
+    Handovers(String self, Copies copies, WarmUps warmUps, SlowWatch slowWatch, Duration returnAfter) {
+        this.slowWatch = slowWatch;
         this.self = self;
         this.copies = copies;
         this.warmUps = warmUps;
@@ -66,10 +79,51 @@ final class Handovers {
             Shard shard = catalog.shards().get(copy.shard());
             if (copy.broken()) {
                 abandon(copy);
+            } else if (shard != null && slowWatch.isDemoted(catalog, self)) {
+                standDown(catalog, copy, shard);
             } else if (shard != null && shard.id() != Shard.CATALOG) {
                 returnHome(catalog, copy, shard);
             }
         }
+    }
+
+    /** A slow server's clients gain more from haste than from a warm successor. */
+    private void standDown(Catalog catalog, Copy copy, Shard shard) {
+        Return state = returns.computeIfAbsent(copy.shard(), _ -> new Return());
+        state.due = null;
+        CopyReport report = copy.report();
+        if (!report.leading() || !state.parting.isDone()) {
+            return;
+        }
+        List<String> wanted = candidates(catalog, shard).stream()
+                .filter(server -> !slowWatch.isDemoted(catalog, server))
+                .toList();
+        successor(self, report, wanted).ifPresent(next -> {
+            LOG.info("Giving {} to {}, since this server should lead nothing", Shard.label(shard.id()), next);
+            EngineHost host = copy.host();
+            CompletableFuture<Boolean> warm = CompletableFuture.completedFuture(false);
+            if (host != null) {
+                host.announceSuccessor(catalog.requireServer(next).server());
+                warm = slowWatch.verdict() == null ? warmUps.ask(next, copy) : warm;
+            }
+            state.parting = warm.completeOnTimeout(false, WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenComposeAsync(_ -> copy.group().transferLeadership(next));
+        });
+    }
+
+    /** The shard's copies, best successor first. One at the shard's site keeps its placement rules. */
+    private List<String> candidates(Catalog catalog, Shard shard) {
+        Set<String> sound = shard.copies().stream()
+                .filter(server -> slowWatch.isSound(catalog, server))
+                .collect(Collectors.toSet());
+        return shard.copies().stream()
+                .sorted(Comparator.comparing((String server) -> sound.contains(server))
+                        .thenComparing(shard.intended()::contains)
+                        .thenComparing(shard.preferred()::equals)
+                        .thenComparing(server ->
+                                catalog.requireServer(server).server().site().equals(shard.site()))
+                        .reversed())
+                .toList();
     }
 
     private void returnHome(Catalog catalog, Copy copy, Shard shard) {
@@ -92,7 +146,7 @@ final class Handovers {
             state.doublings = state.calm.passed() ? 0 : state.doublings;
             state.due = Deadline.after(report.used() ? returnAfter.multipliedBy(1L << state.doublings) : Duration.ZERO);
         }
-        if (state.ordered || state.due.passed()) {
+        if ((state.ordered || state.due.passed()) && mayReturn(catalog, preferred, report)) {
             LOG.info("Giving shard {} {} {}", copy.shard(), shard.lentTo() == null ? "back to" : "to", preferred);
             state.ordered = false;
             state.due = null;
@@ -107,6 +161,11 @@ final class Handovers {
         }
     }
 
+    /** A new cluster's shards do not wait for the first reports. */
+    private boolean mayReturn(Catalog catalog, String server, CopyReport report) {
+        return report.used() ? slowWatch.isSound(catalog, server) : !slowWatch.isDemoted(catalog, server);
+    }
+
     /** A new engine needs a new term. If no other copy takes over, restarting this one brings that about. */
     private void abandon(Copy copy) {
         Waiting.done(handOver(copy, copy.report().members()), PARTING_PATIENCE);
@@ -119,7 +178,8 @@ final class Handovers {
     void handOverAll(Catalog catalog) {
         CompletableFuture<?>[] transfers = copies.all().stream()
                 .filter(copy -> copy.report().leading())
-                .map(copy -> handOver(copy, catalog.copies(copy.shard())))
+                .flatMap(copy -> Stream.ofNullable(catalog.shards().get(copy.shard()))
+                        .map(shard -> handOver(copy, candidates(catalog, shard))))
                 .toArray(CompletableFuture<?>[]::new);
         Waiting.done(CompletableFuture.allOf(transfers), PARTING_PATIENCE);
     }

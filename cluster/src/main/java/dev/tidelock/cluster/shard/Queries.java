@@ -7,6 +7,8 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.cluster.slow.Symptom;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
@@ -85,6 +87,7 @@ public final class Queries {
      * A server's copies, and the buffers at the shards it leads.
      *
      * @param fault why it turns all clients away, in words that follow "which"
+     * @param slow why it is slow; null if it is not
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -92,6 +95,7 @@ public final class Queries {
             List<Fill> fills,
             List<FullPort> fullPorts,
             @Nullable String fault,
+            @Nullable Symptom slow,
             String release) {}
 
     /** A port that turns new clients away, and why. */
@@ -137,8 +141,10 @@ public final class Queries {
 
     private final Copies copies;
     private final Supplier<Optional<String>> fault;
+    private final SlowWatch slowWatch;
 
-    public Queries(Copies copies, Supplier<Optional<String>> fault) {
+    public Queries(Copies copies, Supplier<Optional<String>> fault, SlowWatch slowWatch) {
+        this.slowWatch = slowWatch;
         this.fault = fault;
         this.copies = copies;
     }
@@ -182,6 +188,7 @@ public final class Queries {
                             .toList(),
                     parts.stream().flatMap(Queries::fullPorts).toList(),
                     fault.get().orElse(null),
+                    slowWatch.verdict(),
                     Release.VERSION);
         });
     }

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.net.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +39,7 @@ public final class Steward implements AutoCloseable {
     private final Copies copies;
     private final Leaders leaders;
     private final Gauges gauges;
+    private final SlowWatch slowWatch;
     private final Handovers handovers;
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
@@ -69,7 +71,8 @@ public final class Steward implements AutoCloseable {
             Copies copies,
             Leaders leaders,
             WarmUps warmUps,
-            Gauges gauges) {
+            Gauges gauges,
+            SlowWatch slowWatch) {
         this.self = config.self().id();
         this.transport = transport;
         this.folder = folder;
@@ -77,7 +80,9 @@ public final class Steward implements AutoCloseable {
         this.copies = copies;
         this.leaders = leaders;
         this.gauges = gauges;
-        handovers = new Handovers(self, copies, warmUps, config.timing().returnAfter());
+        this.slowWatch = slowWatch;
+        handovers =
+                new Handovers(self, copies, warmUps, slowWatch, config.timing().returnAfter());
         saves = new Saves(self, view.get(), System::nanoTime);
     }
 
@@ -193,6 +198,7 @@ public final class Steward implements AutoCloseable {
             copies.all().forEach(Copy::prepareForFailover);
             copies.reviewService();
         }
+        slowWatch.review(catalog, copies.led().stream().anyMatch(shard -> shard != Shard.CATALOG));
         handovers.review(catalog);
         begun = true;
     }

@@ -33,7 +33,7 @@ class CensusTest {
     @Test
     void onlyAnOperatorChoosesBetweenHistories() {
         var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null);
-        var survey = new Queries.Survey(List.of(copy), List.of(), List.of(), null, "0.3.0");
+        var survey = new Queries.Survey(List.of(copy), List.of(), List.of(), null, null, "0.3.0");
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -52,7 +52,7 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, "0.3.0");
+        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, null, "0.3.0");
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -65,6 +65,6 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null);
-        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, "0.3.0");
+        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, null, "0.3.0");
     }
 }

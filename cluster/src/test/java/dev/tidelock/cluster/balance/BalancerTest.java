@@ -241,6 +241,18 @@ class BalancerTest {
     }
 
     @Test
+    void aDemotedServerIsGivenNothing() {
+        World world = new World(1, 3, 60_000);
+        world.grow(6);
+        world.demoted.add("s4");
+        world.run(60);
+
+        assertThat(world.made)
+                .isNotEmpty()
+                .noneMatch(made -> made.decision().to().equals("s4"));
+    }
+
+    @Test
     void movesThatFailAreTriedEverMoreSeldom() {
         World world = new World(1, 3, 60_000);
         world.movesFail = true;

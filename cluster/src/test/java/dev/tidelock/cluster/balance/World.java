@@ -61,6 +61,7 @@ final class World {
     final Map<String, String> clientSites = new HashMap<>();
     final Map<String, Long> backlogs = new HashMap<>();
     final Set<String> silent = new HashSet<>();
+    final Set<String> demoted = new HashSet<>();
     final List<Made> made = new ArrayList<>();
     Catalog catalog = Catalog.EMPTY;
     double rate;
@@ -292,7 +293,8 @@ final class World {
                         new ServerLoad(
                                 usage(server.getValue(), speed(server.getKey())),
                                 led.getOrDefault(server.getKey(), Set.of()),
-                                parts.getOrDefault(server.getKey(), List.of()))));
+                                parts.getOrDefault(server.getKey(), List.of()),
+                                demoted.contains(server.getKey()))));
         return loads;
     }
 

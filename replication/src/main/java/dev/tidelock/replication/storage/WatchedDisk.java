@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 
 /** Times the calls that are under way, since a disk that hangs reports no error. */
 public final class WatchedDisk implements Disk {
@@ -22,6 +23,7 @@ public final class WatchedDisk implements Disk {
 
     private final Disk disk;
     private final Map<Thread, Long> waitingSinceNanos = new ConcurrentHashMap<>();
+    private volatile LongConsumer syncListener = _ -> {};
 
     public WatchedDisk(Disk disk) {
         this.disk = disk;
@@ -34,6 +36,11 @@ public final class WatchedDisk implements Disk {
                 .mapToLong(since -> now - since)
                 .max()
                 .orElse(0));
+    }
+
+    /** Sets who is told, on the disk's threads, the nanoseconds that each file's fsync took. */
+    public void onSync(LongConsumer listener) {
+        syncListener = listener;
     }
 
     private void watch(Job job) throws IOException {
@@ -136,7 +143,9 @@ public final class WatchedDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
+            long beganNanos = System.nanoTime();
             watch(file::sync);
+            syncListener.accept(System.nanoTime() - beganNanos);
         }
 
         @Override

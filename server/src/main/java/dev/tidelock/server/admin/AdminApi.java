@@ -93,6 +93,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("describe", onConnector(Describe.class, Describe::connector, ClusterAdmin::describe)),
                 Map.entry("status", new Method<>(Status.class, this::status)),
                 Map.entry("why", new Method<>(Why.class, this::why)),
+                Map.entry("demote", onCluster(Membership.Demote.class, ClusterAdmin::demote)),
                 Map.entry("drain", onCluster(Membership.Drain.class, ClusterAdmin::drain)),
                 Map.entry("remove", onCluster(Membership.Remove.class, ClusterAdmin::remove)),
                 Map.entry("recover", onCluster(Membership.Recover.class, ClusterAdmin::recover)),

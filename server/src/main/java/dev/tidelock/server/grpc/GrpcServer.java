@@ -86,7 +86,8 @@ public final class GrpcServer implements Closeable {
                                     new WaitingPuts(plan.requests),
                                     buffers,
                                     network,
-                                    roundTrips);
+                                    roundTrips,
+                                    audience.contact());
                             stream.start(() -> {
                                 CallWatch.current().seat().require();
                                 return gatekeeper.admit(headers.get(AUTHORIZATION));
@@ -101,7 +102,9 @@ public final class GrpcServer implements Closeable {
                 .workerEventLoopGroup(network.threads())
                 .channelFactory(() -> {
                     ServerChannel listening = Sockets.LISTENERS.newChannel();
-                    listening.pipeline().addLast(network.connections(), roundTrips, buffers);
+                    listening
+                            .pipeline()
+                            .addLast(network.connections(), roundTrips, new Visits(audience.contact()), buffers);
                     return listening;
                 })
                 .directExecutor()

@@ -4,6 +4,7 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.slow.ClientContact;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.ApiException;
@@ -52,6 +53,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final WaitingPuts waitingPuts;
     private final AnswerClaim room;
     private final RoundTrips roundTrips;
+    private final ClientContact contact;
     private final EventExecutor thread;
     private final Liveness liveness;
     private final CallWatch watch = CallWatch.current();
@@ -89,7 +91,9 @@ final class PortStream extends ServerCall.Listener<Request> {
             WaitingPuts waitingPuts,
             CallBuffers buffers,
             Network network,
-            RoundTrips roundTrips) {
+            RoundTrips roundTrips,
+            ClientContact contact) {
+        this.contact = contact;
         this.roundTrips = roundTrips;
         this.call = call;
         this.ports = ports;
@@ -174,6 +178,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         client = admitted;
         connector = admitted.connector();
         reconnects = request.getOpen().getReconnects();
+        contact.noteMissed(request.getOpen().getLostLeader());
         var first = new Batch(request, admitted);
         startHeartbeat();
         var _ = ports.locate(admitted)

@@ -1,0 +1,70 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemotionTest {
+    private static final String QUEUE = "main(in, out) { fifo<100000>(in, out) }";
+
+    @TempDir
+    Path directory;
+
+    private static boolean leads(Status.Reply status, String server) {
+        return Stream.concat(Stream.of(status.catalog()), status.shards().stream())
+                .anyMatch(shard -> server.equals(shard.leader()));
+    }
+
+    @Test
+    void aDemotedServerLeadsOnlyAsALastResortUntilThatIsUndone() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.admin().demote(new Membership.Demote("a1", false));
+            assertThat(leads(cluster.status(), "a1")).isFalse();
+            assertThat(cluster.awaitWhole().servers().getFirst().state()).isEqualTo("demoted");
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            assertThatThrownBy(() -> cluster.admin().demote(new Membership.Demote("x", false)))
+                    .hasMessageContaining("no server 'x'");
+
+            cluster.admin().demote(new Membership.Demote("b1", false));
+            cluster.crash("c1");
+            assertThat(new TestClient(cluster, "queue", "in").put(1)).isEqualTo(TestClient.COMPLETED);
+
+            cluster.admin().demote(new Membership.Demote("a1", true));
+            cluster.awaitStatus(status -> status.shards().stream().allMatch(shard -> "a1".equals(shard.leader())));
+        }
+    }
+
+    @Test
+    void aServerWithASlowDiskIsNamedAndGivesUpItsLeads() {
+        var syncMillis = new AtomicInteger();
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
+            cluster.disks.put("a1", InterceptedDisk.before("sync", () -> {
+                Thread.sleep(syncMillis.get());
+                return true;
+            }));
+            cluster.start("a1", "b1", "c1");
+            cluster.awaitWhole();
+            cluster.deploy("queue", QUEUE, TestCluster.at("*", "a"));
+            var writer = new TestClient(cluster, "queue", "in");
+            var seq = new AtomicInteger();
+
+            syncMillis.set(300);
+            Status.Reply status = TestCluster.await(
+                    () -> {
+                        assertThat(writer.put(seq.incrementAndGet())).isEqualTo(TestClient.COMPLETED);
+                        return cluster.status();
+                    },
+                    found -> found.servers().getFirst().state().equals("slow") && !leads(found, "a1"));
+            syncMillis.set(0);
+            assertThat(status.servers().getFirst().reason()).contains("its disk took");
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tidelock.cluster;
+
+import com.google.common.reflect.Reflection;
+import dev.tidelock.replication.storage.Disk;
+import java.lang.reflect.InvocationTargetException;
+import java.util.concurrent.Callable;
+
+/** The real disk, with something to do before each call of one method of its files. */
+final class InterceptedDisk {
+    private InterceptedDisk() {}
+
+    static Disk before(String name, Callable<?> action) {
+        return intercepted(Disk.class, Disk.LOCAL, name, action);
+    }
+
+    private static <T> T intercepted(Class<T> type, T real, String name, Callable<?> action) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            if (method.getName().equals(name)) {
+                action.call();
+            }
+            try {
+                Object result = method.invoke(real, arguments);
+                return result instanceof Disk.File file ? intercepted(Disk.File.class, file, name, action) : result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+    }
+}
