@@ -99,6 +99,7 @@ class ChangeUnderFaultsTest {
             TestClient in = new TestClient(cluster, "queue", "in");
             assertThat(in.put(1)).isEqualTo(TestClient.COMPLETED);
 
+            Backups.recover(cluster, shard, "a1");
             assertThat(cluster.admin().undeploy(new Undeploy("queue", true)).dropped())
                     .isEqualTo(1);
 
@@ -123,6 +124,7 @@ class ChangeUnderFaultsTest {
             assertThat(deaf).succeedsWithin(TestCluster.PATIENCE);
             assertThat(in.put(2)).isEqualTo(TestClient.COMPLETED);
 
+            Backups.recover(cluster, shard, "a1");
             assertThat(cluster.admin().undeploy(new Undeploy("queue", true)).dropped())
                     .isEqualTo(1);
 
