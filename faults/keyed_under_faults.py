@@ -149,13 +149,7 @@ def case() -> Verdict:
             changes = [start(dice.choice([deploy, move]), name) for name in BODIES]
             time.sleep(dice.uniform(1, 5))
             fault, server = dice.choice(args.faults.split(",")), dice.randrange(c.size)
-            for each in range(c.size) if fault == "all" else [server]:
-                c.fail("kill" if fault == "all" else fault, each)
-            time.sleep(dice.choice([0.3, 1, 3]))
-            c.heal()
-            if fault in ("kill", "terminate", "all"):
-                until(c.dead, 20)
-                c.up()
+            c.interrupt(fault, server, dice.choice([0.3, 1, 3]))
             say(fault, c.servers[server].id, [change.result(240) for change in changes])
         load.writing = False
         for writer in writers:
