@@ -222,6 +222,7 @@ A model reviewer that had written none of them read the changed tests and oracle
 | `ArchitectureTest` let all of an engine's host read the time of day, its monotonic clock too. | Only the one method may. Its value reaches only ages and a dead letter's date. |
 | `MemoryTest` lost `syncfifo1`, chained holders, one item's 80 copies across shards, and the reader that polls. Its fan shrank from 60 by 3 to 40 by 2. | `EvictionTest` has them all, and they pass. |
 | `MemoryTest` let a writer on a full shard stop anywhere from 2 to 13 items. | 2 or 3. |
+| `RoundLoadTest` was deleted, though a shard still limits its undecided rounds. | It is back, on the pools. |
 | `BackPressureTest` asked only for the status of the repeat from disk. | The items differ, and it must be the first. |
 | `noTakeTimesOutBecauseItsItemWasBeyondTheOffer` passed without its fix. | A rival writer makes the readers' fragment decide. It fails without the fix, which is a planted bug. |
 | `OutcomesTest` wanted `unknown` 300 ms after a timeout in doubt. | Not restored: a stream now waits for the verdict while the coordinator is heard. Two new cases want an answer within 1 s otherwise. |
