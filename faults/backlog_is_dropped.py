@@ -20,6 +20,8 @@ def case() -> Verdict:
         c.put(f"{name}/in", "old", 2, "old", done=1).check()
         queue.fill(args.megabytes)
         require("--drop 'in->out'" in c.try_deploy(name, SHORT, "--yes").text, "the refusal names no flag")
+        if c.try_deploy(name, SHORT, "--yes", "--keep", "in->out", "--drop", "in->out").code != 2:
+            return False, "a buffer that was to be kept could be dropped"
 
         def drop() -> Result:
             if args.way == "purge":

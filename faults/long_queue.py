@@ -19,6 +19,8 @@ def item(number: int) -> str:
 class LongQueue:
     """A `fifo` whose items carry their numbers. Without rules it is at the first server's site."""
 
+    BODY = "(in, out) { fifo<1000000000>(in, out) }"
+
     def __init__(self, cluster: Cluster, *args: object, name: str = "long", rules: str = "") -> None:
         self._cluster, self.name = cluster, name
         self.put = self.taken = 0
@@ -26,7 +28,7 @@ class LongQueue:
         self.deploy(*args)
 
     def deploy(self, *args: object) -> None:
-        self._cluster.try_deploy(self.name, "(in, out) { fifo<1000000000>(in, out) }", *args, rules=self._rules).check()
+        self._cluster.try_deploy(self.name, self.BODY, *args, rules=self._rules).check()
 
     def _start_writer(self, megabytes: int, *args: object) -> subprocess.Popen[str]:
         feed = self._cluster.root / f"{self.name}.jsonl"
@@ -87,3 +89,16 @@ def chunks(cluster: Cluster, server: int) -> list[Path]:
     """That server's chunk files, by name."""
     files = cluster.servers[server].data.glob("groups/shard-*/data/chunks/*")
     return sorted(file for file in files if re.fullmatch("[0-9a-f]{64}", file.name))
+
+
+def large_item(seq: int) -> str:
+    return f"{seq:010}" * 100_000
+
+
+def keep_takes(cluster: Cluster, queue: str, most: int, via: int = 0) -> int:
+    """Passes items of 1 MB to the client `reader`, which never says done. Gives how many came before a refusal."""
+    for seq in range(1, most + 1):
+        cluster.put(f"{queue}/in", "writer", seq, large_item(seq), via, done=seq - 1).check()
+        if not cluster.take(f"{queue}/out", "reader", seq, via, timeoutMs=10_000).ok:
+            return seq - 1
+    return most

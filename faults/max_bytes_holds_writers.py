@@ -3,7 +3,7 @@
 `status` and `why` name the limit, and another connector goes on. A higher limit lets more in, and everything
 arrives once a reader comes.
 
-With `--split`, the buffer's ends are on different shards."""
+With `--split`, the buffer's ends are on different shards. With `--delay`, it is a `delay`."""
 
 import time
 
@@ -11,11 +11,15 @@ from cluster import Cluster, Verdict, finish, options, run, say, until
 from long_queue import LongQueue
 
 
+class LongDelay(LongQueue):
+    BODY = '(in, out) { delay<"1s", 1000000>(in, out) }'
+
+
 def case() -> Verdict:
-    args = options(split=False)
+    args = options(split=False, delay=False)
     with Cluster(heap="256m") as c:
         ends = f"[{{nodes: in, site: {c.servers[0].site}}}, {{nodes: out, site: {c.servers[1].site}}}]"
-        queue = LongQueue(c, "--max-bytes", "50MB", rules=ends * args.split)
+        queue = (LongDelay if args.delay else LongQueue)(c, "--max-bytes", "50MB", rules=ends * args.split)
         writer = queue.overfill(200)
         c.stop(c.leader(queue.name, "out"), "kill")
         c.up().check()

@@ -58,8 +58,8 @@ public interface Admin {
 
     Space space(long deployment);
 
-    /** Those that a part lists. If it got them from another shard, that must keep its own until this one's copies have them. */
-    void chunks(long deployment, Consumer<Set<Chunk>> saved);
+    /** Those that a part lists for its outcomes, and perhaps its items. If it got them from another shard, that must keep its own until this one's copies have them. */
+    void chunks(long deployment, boolean withItems, Consumer<Set<Chunk>> saved);
 
     /**
      * Gives those contents of a drained part that go to one new part. The moves to one end arrive in their order.

@@ -150,7 +150,7 @@ final class Deployer {
     void abandonIfForced(Undeploy request) {
         String name = request.name();
         if (request.force()) {
-            rollouts.giveUpCopy(name);
+            rollouts.giveUpCopy(request);
             writer.update(edit -> {
                 Deployment stuck = edit.base().deployments().get(name);
                 Layout coming = stuck == null ? null : stuck.coming();

@@ -7,7 +7,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Definition;
@@ -279,7 +278,15 @@ public final class Inheritance {
     }
 
     private void bequeath(Succession succession, Lineage past, Overrides overrides) {
-        overrides.heirs().keySet().forEach(name -> holder(succession, name));
+        for (String name : overrides.heirs().keySet()) {
+            Holder kept = holder(succession, name);
+            if (overrides.drop().stream().anyMatch(kept::isNamed)) {
+                throw new ClusterException(
+                        ClusterException.Kind.BAD_REQUEST,
+                        "--keep and --drop both name " + called(kept.kind(), kept.name())
+                                + ". Fifos in a row count as one, and `purge` empties one of them");
+            }
+        }
         for (String name : overrides.drop()) {
             // The rules judge fifos in a row as one, but a purge is of the very buffer that it names.
             drop(
@@ -345,7 +352,6 @@ public final class Inheritance {
                 .sum();
     }
 
-    @CanIgnoreReturnValue
     private static Holder holder(Succession succession, String name) {
         List<Holder> holders = Lists.transform(succession.matches(), Match::before);
         return holders.stream()

@@ -19,7 +19,7 @@ import dev.tidelock.model.Part;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -121,11 +121,11 @@ final class Relocation {
         return deployment.at(Stage.RUNNING);
     }
 
-    /** @param awaitChunks returns once that shard no longer needs the source's files */
-    Deployment settle(IntConsumer awaitChunks) {
+    /** @param awaitChunks gets the source and the target, and returns once the target no longer needs the source's files */
+    Deployment settle(BiConsumer<Integer, Integer> awaitChunks) {
         Layout.PartPlace place = requireNonNull(layout.part(to));
         locate(layout.shards(), place, to);
-        awaitChunks.accept(to);
+        awaitChunks.accept(from, to);
         // A catalog that was put back does not know what has come to the source since.
         StoredPart left = order(from, Orders.LOOK, target(from)).part();
         if (left == null || (left.origin() == place.origin() && left.moves() <= place.moves())) {

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
@@ -61,7 +62,7 @@ final class Rollout {
     private @Nullable ClusterException refusal;
     private volatile boolean stranded;
     private volatile boolean copying;
-    private volatile boolean copyGivenUp;
+    private volatile @Nullable Undeploy forced;
     private volatile String hindrance = "its shards have not answered yet";
 
     Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders, Room room) {
@@ -91,9 +92,9 @@ final class Rollout {
         return copying;
     }
 
-    /** The items are about to be dropped. */
-    void giveUpCopy() {
-        copyGivenUp = true;
+    /** Gives up copying what that forced undeploy drops. The connector then lacks items, so this rollout goes on until it is stopped. */
+    void endWith(Undeploy request) {
+        forced = request;
     }
 
     /** Returns how many items were dropped, or throws why the connector was left as it was. */
@@ -113,7 +114,7 @@ final class Rollout {
                 if (Conversion.isDue(deployment)) {
                     convert(deployment);
                 } else {
-                    record(perform(deployment), null);
+                    record(orForcing(perform(deployment)), null);
                 }
             } catch (ClusterException e) {
                 Waiting.sleep(RETRY_AFTER);
@@ -127,6 +128,14 @@ final class Rollout {
                 }
             }
         }
+    }
+
+    private Deployment orForcing(Deployment next) {
+        if (forced == null || next.stage() != Stage.RUNNING) {
+            return next;
+        }
+        refusal = null;
+        return next.at(Stage.FORCING);
     }
 
     private void convert(Deployment deployment) {
@@ -198,7 +207,7 @@ final class Rollout {
             case STAYING -> relocation(deployment).stay();
             case SETTLING -> {
                 refusal = null;
-                yield relocation(deployment).settle(to -> awaitChunks(layout, List.of(to)));
+                yield relocation(deployment).settle((from, to) -> awaitChunks(layout, List.of(from), List.of(to)));
             }
             case RUNNING, STOPPED -> deployment;
         };
@@ -226,7 +235,7 @@ final class Rollout {
         }
         order(layout, Orders.THAW);
         if (before != null) {
-            awaitChunks(layout, layout.shards());
+            awaitChunks(layout, before.shards(), layout.shards());
             order(before, Orders.REMOVE);
         }
         return deployment.at(Stage.RUNNING);
@@ -278,12 +287,17 @@ final class Rollout {
      * New parts run as soon as they list their chunks, which their copies then fetch. The old parts may go only when this
      * returns, since theirs may be the only files until then.
      */
-    private void awaitChunks(Layout layout, List<Integer> shards) {
-        while (!copyGivenUp) {
+    private void awaitChunks(Layout layout, List<Integer> sources, List<Integer> shards) {
+        for (Undeploy end = forced; end == null || !end.forget(); end = forced) {
+            boolean withItems = end == null;
             int lacking = calls
                     .all(
                             shards,
-                            shard -> leaders.call(shard, Orders.AWAIT_CHUNKS, target(layout, shard), ORDER_PATIENCE))
+                            shard -> leaders.call(
+                                    shard,
+                                    Orders.AWAIT_CHUNKS,
+                                    new Orders.Copying(target(layout, shard), sources, withItems),
+                                    ORDER_PATIENCE))
                     .stream()
                     .mapToInt(Integer::intValue)
                     .sum();
@@ -291,7 +305,8 @@ final class Rollout {
                 return;
             }
             copying = true;
-            hindrance = "it runs, and about " + lacking + " MiB of its backlog have yet to be copied";
+            hindrance = "it runs, and about %d MiB of its %s have yet to be copied"
+                    .formatted(lacking, withItems ? "backlog" : "kept outcomes");
         }
     }
 

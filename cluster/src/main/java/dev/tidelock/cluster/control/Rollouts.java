@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
@@ -55,7 +56,8 @@ final class Rollouts {
     }
 
     /** For a forced undeploy, which would be refused if a shard did not answer. */
-    void giveUpCopy(String name) {
+    void giveUpCopy(Undeploy request) {
+        String name = request.name();
         Running running = latest.get(name);
         Deployment row = writer.committed().deployed(name);
         if (row != null
@@ -63,7 +65,7 @@ final class Rollouts {
                 && !running.result().isDone()
                 && running.rollout().isCopying()) {
             var _ = glance(name, row.layout());
-            running.rollout().giveUpCopy();
+            running.rollout().endWith(request);
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.GroupStatus;
@@ -129,14 +131,10 @@ final class ChunkRepair {
     }
 
     private boolean fetch(List<HashCode> batch) {
-        ChunkTransfers.Sources sources = transfers.locate(copy.shard(), batch);
-        if (sources.allAnswered()) {
-            lost.addAll(batch);
-        }
-        lost.removeAll(sources.servers().keySet());
-        return onFetchers(
-                batch.stream().filter(sources.servers()::containsKey).toList(),
-                hash -> fetch(hash, sources.servers().get(hash)));
+        ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), batch);
+        lost.addAll(transfers.absentFrom(copy.shard(), Sets.difference(Set.copyOf(batch), sources.keySet())));
+        lost.removeAll(sources.keySet());
+        return onFetchers(batch.stream().filter(sources::containsKey).toList(), hash -> fetch(hash, sources.get(hash)));
     }
 
     private boolean fetch(HashCode hash, List<String> servers) {

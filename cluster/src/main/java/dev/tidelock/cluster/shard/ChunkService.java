@@ -64,6 +64,12 @@ final class ChunkService {
         }));
     }
 
+    /** Fails unless the shard's copy has opened its files. */
+    Listing absent(Listing asked) {
+        return Listing.of(
+                asked.shard(), copies.require(asked.shard()).chunks().files().missing(asked.hashes()));
+    }
+
     /** The request is a chunk's name. */
     CompletableFuture<ByteString> read(ByteString request) {
         HashCode hash = HashCode.fromBytes(request.toByteArray());

@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
@@ -56,12 +57,7 @@ public final class ChunkTransfers implements AutoCloseable {
 
     private static final Method<Integer, Boolean> BEHIND = new Method<>("behind", Integer.class, Boolean.class);
 
-    /**
-     * Where some chunks are.
-     *
-     * @param allAnswered whether every server of the shard answered
-     */
-    record Sources(ListMultimap<HashCode, String> servers, boolean allAnswered) {}
+    private static final Method<Listing, Listing> ABSENT = new Method<>("absent", Listing.class, Listing.class);
 
     private final Calls calls;
 
@@ -82,12 +78,13 @@ public final class ChunkTransfers implements AutoCloseable {
         stores = calls.serve("store", (_, request) -> service.store(request));
         calls.serve(BEHIND, shard -> copies.require(shard).repair().isBehind());
         calls.serve(MISSING, service::missing);
+        calls.serve(ABSENT, service::absent);
     }
 
     /** A chunk's content, checked against its hash. The shard's own servers are asked first. */
     public byte[] fetch(int shard, HashCode hash) {
         try {
-            return fetchFrom(locate(shard, List.of(hash)).servers().get(hash), hash);
+            return fetchFrom(locate(shard, List.of(hash)).get(hash), hash);
         } catch (ClusterException _) {
             // The first server to offer it may have found its own file damaged.
             return fetchFrom(holders(shard), hash);
@@ -103,9 +100,14 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** Those of these that the server's copy of the shard has not saved. */
     public List<HashCode> missing(String server, int shard, Collection<HashCode> hashes) {
+        return select(server, MISSING, shard, hashes);
+    }
+
+    private List<HashCode> select(
+            String server, Method<Listing, Listing> question, int shard, Collection<HashCode> hashes) {
         List<HashCode> missing = new ArrayList<>();
         for (List<HashCode> some : Iterables.partition(hashes, NAMES_PER_CALL)) {
-            missing.addAll(calls.call(server, MISSING, Listing.of(shard, some), QUESTION_PATIENCE)
+            missing.addAll(calls.call(server, question, Listing.of(shard, some), QUESTION_PATIENCE)
                     .hashes());
         }
         return missing;
@@ -124,6 +126,16 @@ public final class ChunkTransfers implements AutoCloseable {
         return listed.stream()
                 .filter(hash -> answers.size() - missed.count(hash) <= members.size() / 2)
                 .toList();
+    }
+
+    /** Those of these that each of the shard's copies says it lacks. One that is silent, or has not opened its files, may have any. */
+    Set<HashCode> absentFrom(int shard, Collection<HashCode> hashes) {
+        List<String> servers = holders(shard);
+        Map<String, List<HashCode>> answers = calls.answers(servers, server -> select(server, ABSENT, shard, hashes));
+        return servers.stream()
+                .map(server -> Set.copyOf(answers.getOrDefault(server, List.of())))
+                .reduce(Sets::intersection)
+                .orElse(Set.of());
     }
 
     /** Those of the servers whose copies may lack a chunk that another has. */
@@ -151,11 +163,11 @@ public final class ChunkTransfers implements AutoCloseable {
     }
 
     /** Asks the shard's servers, and then the others, until each chunk has a source. */
-    Sources locate(int shard, List<HashCode> hashes) {
+    ListMultimap<HashCode, String> locate(int shard, List<HashCode> hashes) {
         ListMultimap<HashCode, String> found = ArrayListMultimap.create();
         List<String> own = holders(shard);
-        boolean allAnswered = ask(own, hashes, found);
-        var _ = ask(
+        ask(own, hashes, found);
+        ask(
                 view.get().dataShards().stream()
                         .flatMap(other -> other.holders().stream())
                         .filter(server -> !own.contains(server))
@@ -163,18 +175,17 @@ public final class ChunkTransfers implements AutoCloseable {
                         .toList(),
                 hashes,
                 found);
-        return new Sources(found, allAnswered);
+        return found;
     }
 
     /** Takes answers as they come, so the nearest server is preferred and a silent one delays nothing that another has. */
-    private boolean ask(List<String> servers, List<HashCode> hashes, ListMultimap<HashCode, String> found) {
+    private void ask(List<String> servers, List<HashCode> hashes, ListMultimap<HashCode, String> found) {
         if (found.keySet().containsAll(hashes)) {
-            return false;
+            return;
         }
         Listing question = Listing.of(ChunkService.ANY_SHARD, hashes);
         Map<String, CompletableFuture<Listing>> open = new HashMap<>();
         servers.forEach(server -> open.put(server, calls.start(server, MISSING, question, QUESTION_PATIENCE)));
-        int answers = 0;
         while (!open.isEmpty() && !found.keySet().containsAll(hashes)) {
             Waiting.done(CompletableFuture.anyOf(open.values().toArray(CompletableFuture<?>[]::new)), PATIENCE);
             for (String server : servers) {
@@ -183,13 +194,11 @@ public final class ChunkTransfers implements AutoCloseable {
                         && reply.isDone()
                         && open.remove(server, reply)
                         && !reply.isCompletedExceptionally()) {
-                    answers++;
                     Set<HashCode> missing = Set.copyOf(reply.resultNow().hashes());
                     hashes.stream().filter(hash -> !missing.contains(hash)).forEach(hash -> found.put(hash, server));
                 }
             }
         }
-        return answers == servers.size();
     }
 
     /** Tries the servers in their order. */

@@ -74,6 +74,9 @@ public final class Orders {
     /** See {@link Admin#conclude}. */
     public record Conclusion(Target target, List<ByteString> decisions) {}
 
+    /** A part whose chunks come from those shards. Its items may no longer be wanted. */
+    public record Copying(Target target, List<Integer> sources, boolean withItems) {}
+
     /** The hindrance is null once the part has its portion. */
     public record Installed(@Nullable String hindrance) {}
 
@@ -103,9 +106,9 @@ public final class Orders {
     public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
-    /** Answers within a few seconds how many of a part's chunks a majority of the shard's copies has yet to save. */
-    public static final Method<Target, Integer> AWAIT_CHUNKS =
-            new Method<>("await-chunks", Target.class, Integer.class);
+    /** Answers within a few seconds how many of a part's chunks a majority of the shard's copies has yet to save, and its sources may have. */
+    public static final Method<Copying, Integer> AWAIT_CHUNKS =
+            new Method<>("await-chunks", Copying.class, Integer.class);
 
     public static final Method<SaveAt, Boolean> SAVE_AT = new Method<>("saveAt", SaveAt.class, Boolean.class);
 
@@ -197,8 +200,10 @@ public final class Orders {
         return new Exports.Stocks(stocks.get());
     }
 
-    private int awaitChunks(Target target) {
-        Set<Chunk> listed = obey(target, (admin, done) -> admin.chunks(target.deployment(), done::complete));
+    private int awaitChunks(Copying order) {
+        Target target = order.target();
+        Set<Chunk> listed =
+                obey(target, (admin, done) -> admin.chunks(target.deployment(), order.withItems(), done::complete));
         // The list stays as it is, or a part that goes on sealing might always lack its newest.
         List<HashCode> lacking = copies.transfers()
                 .lacking(target.shard(), listed.stream().map(Chunk::hash).toList());
@@ -206,7 +211,11 @@ public final class Orders {
             Waiting.sleep(CHUNKS_POLL);
             lacking = copies.transfers().lacking(target.shard(), lacking);
         }
-        return lacking.size();
+        Set<HashCode> lost = Set.copyOf(lacking);
+        for (int source : order.sources()) {
+            lost = copies.transfers().absentFrom(source, lost);
+        }
+        return lacking.size() - lost.size();
     }
 
     private Held look(Target target) {

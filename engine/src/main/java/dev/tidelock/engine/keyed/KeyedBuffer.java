@@ -1,6 +1,7 @@
 package dev.tidelock.engine.keyed;
 
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.engine.end.Lane;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,14 @@ public final class KeyedBuffer extends Region {
                 store.held(),
                 hiddenEnds.stream().mapToLong(BufferEnd::oldestAgeMillis).max().orElse(0),
                 table.isFull() || hiddenEnds.stream().anyMatch(BufferEnd::isHeldBack));
+    }
+
+    /** Null unless one of those limits holds back any of its queues. */
+    public @Nullable StorageLimit storageLimit() {
+        return hiddenEnds.stream()
+                .flatMap(end -> Stream.ofNullable(end.storageLimit()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** What it holds, such as "3 open, 1 waiting at late". Empty if nothing. */

@@ -92,9 +92,11 @@ final class KeptOutcomes extends Occupant.Paged {
         return new Sealing(lane.part, () -> lane.part.isRunning() && lane.port.store.holds(lane.ledger));
     }
 
-    /** Answers that wait for a slow client keep their items in the heap, sealed or not. */
+    /** Answers that wait for a slow client keep their items in the heap, sealed or not. On a nearly full disk, the limits of memory hold the client back. */
     private boolean maySeal() {
-        return lane.part.isRunning() && lane.sessions.stream().noneMatch(PortSession::isCongested);
+        return lane.part.isRunning()
+                && !lane.part.backlog.isTooMuchForDisk(lane.ledger.sealedBytes())
+                && lane.sessions.stream().noneMatch(PortSession::isCongested);
     }
 
     boolean hasRoomForTimeout() {

@@ -114,7 +114,9 @@ final class Inspection {
                 capacity,
                 fullness,
                 end.isOverLimit(),
-                end instanceof BufferEnd buffered ? buffered.storageLimit() : null,
+                end instanceof BufferEnd buffered
+                        ? (keyed == null ? buffered.storageLimit() : keyed.storageLimit())
+                        : null,
                 end instanceof BufferEnd buffered && !end.store.isBehindFace()
                         ? (keyed == null ? buffered.delay() : keyed.delay(buffered))
                         : null,

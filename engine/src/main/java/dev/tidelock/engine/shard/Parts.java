@@ -278,11 +278,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void chunks(long deployment, Consumer<Set<Chunk>> saved) {
+    public void chunks(long deployment, boolean withItems, Consumer<Set<Chunk>> saved) {
         AssembledPart part = parts.get(deployment);
         Set<Chunk> chunks = new HashSet<>();
-        if (part != null) {
+        if (part != null && withItems) {
             part.store.forEachChunk(chunks::add);
+        } else if (part != null) {
+            part.store.forEachOutcomeChunk(chunks::add);
         }
         context.afterCommit(() -> saved.accept(chunks));
     }

@@ -145,6 +145,11 @@ public final class Ledger {
         return done + 1;
     }
 
+    /** What sealing its outcomes has added to the disk. */
+    public long sealedBytes() {
+        return sealed == null ? 0 : sealed.bytes();
+    }
+
     public boolean hasSealed() {
         return sealed != null;
     }

@@ -208,7 +208,13 @@ public final class PartStore {
 
     /** All that it lists. It may give one more than once. */
     public void forEachChunk(Consumer<Chunk> work) {
-        ends.forEach(end -> end.forEachChunk(work));
+        forEachOutcomeChunk(work);
+        ends.forEach(end -> end.items().forEachChunk(work));
+    }
+
+    /** Those of {@link #forEachChunk} that outlive an undeploy. */
+    public void forEachOutcomeChunk(Consumer<Chunk> work) {
+        ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachChunk(work)));
         orphans.forEach(orphan -> orphan.chunks().forEach(work));
     }
 

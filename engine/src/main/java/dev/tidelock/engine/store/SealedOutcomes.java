@@ -11,6 +11,7 @@ final class SealedOutcomes {
     private final int lane;
     private final NavigableMap<Long, OutcomeChunk> byLastSeq = new TreeMap<>();
     private long done;
+    private long bytes;
 
     SealedOutcomes(int end, int lane, long done) {
         this.end = end;
@@ -22,17 +23,25 @@ final class SealedOutcomes {
         return done;
     }
 
+    /** Of its own chunks, without those that they refer to. */
+    long bytes() {
+        return bytes;
+    }
+
     boolean isEmpty() {
         return byLastSeq.isEmpty();
     }
 
     void add(long lastSeq, OutcomeChunk outcomes) {
         byLastSeq.put(lastSeq, outcomes);
+        bytes += outcomes.chunk().itemBytes();
     }
 
     void forgetThrough(long seq) {
         done = Math.max(done, seq);
-        byLastSeq.headMap(seq, true).clear();
+        while (!byLastSeq.isEmpty() && byLastSeq.firstKey() <= seq) {
+            bytes -= byLastSeq.pollFirstEntry().getValue().chunk().itemBytes();
+        }
     }
 
     /** This outcome, and the later ones of its chunk. */
