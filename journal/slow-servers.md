@@ -1,0 +1,65 @@
+# A slow server gives up its leads
+
+**Problem.** In 0.3.0 a leader with a slow link or a starved process raised p99 by 8 to 100 times. One that clients could not reach stopped its connectors. It kept the lead, and `status` said Healthy.
+The failure detector takes any byte as health, and the balancer relieves only load.
+
+**Design.** [The manual](../docs/operations.md#slow-servers) has the rules.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| Each server judges itself, from its peers' reports. | The catalog's leader judges all. | That may be the slow one. In three of the runs it was. |
+| Peers measure its links, against each link's quickest. | Its own measurements. | After a restart it has no history, and takes the slow link for distance. |
+| A probe with each heartbeat. | The waits that `Vitals` sees. | On a busy link any byte ends those, however late it is. |
+| A complaint is the `lost_leader` that libraries already send. | A new field. | No library changes. |
+| Ten calm seconds restore it. | Thirty. | Disk, links and processor are still measured while it follows. The way to clients is not, so that waits for a visit or a minute. |
+
+Nothing older was deleted. A leader's resignation after 1 s of a stalled disk works when the steward's thread hangs too. `Fitness` decides on copies, and `Stalls` on failure.
+`Speeds` sees a machine that is short of capacity, and never 50 ms late.
+
+## False demotions
+
+`faults/even_overload_demotes_nobody.py` puts three servers, four busy processes and 20,000 puts a second on two cores. A scratch build logged each spell of suspicion. One of 2.5 s demotes, and none did.
+
+| A delay is compared with | Load lasted | Spells | Longest |
+|---|---|---|---|
+| The peers' last second | 120 s | 34 | 2.4 s |
+| The same, replayed from recorded probes | 150 s | 26 | 1.5 s |
+| The 70th, 80th, 90th percentile of their last 10 s, on that record | | 6, 3, 2 | 1.0 s |
+| The 95th of their last 30 s, on that record | | 0 | |
+| The 90th of 10 s, live, at a load average of 190 | 200 s | 5 | 2.0 s |
+
+The first guess was wrong: overloaded servers are late in turns, so in any one second the others may look calm. The longest window would let one hiccup hide a fault for half a minute.
+In four of the last five spells the peers were over 250 ms late themselves, so peers that are over 100 ms late now accuse nobody. That leaves one spell, of 1.1 s. The script has not been run since.
+
+The first rule once demoted a server during `NetworkFaultsTest` on crowded cores. It also restored one whose link was still thin, since echoes and reports that did not come passed for calm.
+
+## Runs
+
+Three servers shared four cores with other work, at a load average of 70 to 190 on 32 cores. Calm p99 ranged from 9 ms to 17 s, so only the first row's ratios mean much.
+The times are when a polling `status` first showed the leads gone. The ratios are of p99 from 15 s on. No run had a violation.
+
+| Fault | Rules | Puts a second | Leads gone | p99 against calm |
+|---|---|---|---|---|
+| Runs 40 ms in 200 | First | 200 | 4.1 s, by the log | 0.8 to 1.0 |
+| Round trip +200 ms | First, lasting 3 s | 500 | 6.9 s | 1.3 to 3.4: failed |
+| The same | All but the 100 ms | 200 | 5.3 s | 0.6 to 0.8 |
+| The same, with a restart | First | 200 | Never returned to it | 0.6 to 0.7 |
+| 1 MB/s | First | 500 | 12.2 s, and came back once | Not read |
+| The same | Final | 500 | 9.9 s | 0.3 |
+| fsync 150 ms | First, lasting 3 s | 500 | 4.5 s | Under 0.4 |
+| Hidden from clients | First, lasting 3 s | 500 | 4.1 s | Under 0.3 |
+| The same | All but the 100 ms | 200 | 3.5 s | 2.8 to 4.1: failed, while a sound server fell silent for seconds |
+| The same | Final | 500 | 3.4 s | 0.1 to 0.3 |
+
+One more run of the first fault did not begin, since the chosen server led nothing after the warm-up. Its logs were lost, so a false demotion is not ruled out.
+
+## What remains
+
+- All of the above on a quiet machine, and thirty minutes of even overload: `--seconds 1800`. No slow server has been tried among more than three.
+- A thin link is found late, and its verdict can lapse while the copy still lags. It should count that lag as delay. While its queue is over a second long, `status` calls the server down.
+- A leader that fills its links with its own traffic may be demoted, and its successor next. Only the processor has an excuse for own work.
+- A hidden server with no visit is tried again after a minute, which stops its clients for about 3 s. A local gRPC probe more often than every 2 s hides that fault.
+- The balancer treats a demoted server like a silent one, so it moves nothing to shards with a copy there.
+- A client that reaches only some servers is not served through them. The plan: after a redirect to an address that fails, a library asks for a relay, and that server passes the stream over the
+  peer connection. The leader must still learn whether the client closed or the way broke, since only the first withdraws saved requests.
+- A deploy can still be placed on a [shard that has never formed](bad-disk-at-join.md). The plan: `Slots` waits for a new shard's first leader.
