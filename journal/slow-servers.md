@@ -7,7 +7,7 @@ The failure detector takes any byte as health, and the balancer relieves only lo
 
 | Choice | Rejected | Why |
 |---|---|---|
-| Each server judges itself, from its peers' reports. | The catalog's leader judges all. | That may be the slow one. In three of the runs it was. |
+| Each server judges itself, from its peers' reports. | The catalog's leader judges all. | That may be the slow one. In five of the runs it was. |
 | Peers measure its links, against each link's quickest. | Its own measurements. | After a restart it has no history, and takes the slow link for distance. |
 | A probe with each heartbeat. | The waits that `Vitals` sees. | On a busy link any byte ends those, however late it is. |
 | A complaint is the `lost_leader` that libraries already send. | A new field. | No library changes. |
@@ -47,6 +47,7 @@ The times are when a polling `status` first showed the leads gone. The ratios ar
 | 1 MB/s | First | 500 | 12.2 s, and came back once | Not read |
 | The same | Final | 500 | 9.9 s | 0.3 |
 | fsync 150 ms | First, lasting 3 s | 500 | 4.5 s | Under 0.4 |
+| The same | Final | 500 | 5.3 s | 1.4 to 2.0 |
 | Hidden from clients | First, lasting 3 s | 500 | 4.1 s | Under 0.3 |
 | The same | All but the 100 ms | 200 | 3.5 s | 2.8 to 4.1: failed, while a sound server fell silent for seconds |
 | The same | Final | 500 | 3.4 s | 0.1 to 0.3 |
