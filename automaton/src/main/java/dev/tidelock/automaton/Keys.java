@@ -5,7 +5,6 @@ import com.google.common.primitives.UnsignedLong;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,9 @@ public final class Keys {
     private static final String UNKNOWN = "null";
 
     private static final int MOST_KEPT_CHARACTERS = 256;
-    private static final double ABOVE_ALL_INTEGERS = 0x1p64;
+
+    /** From here on an item's integers are rounded to doubles, so that thousands would share a key. */
+    private static final double ROUNDED_FROM = 0x1p63;
 
     private record Found(Expression expression, String key) {}
 
@@ -62,7 +63,7 @@ public final class Keys {
         Object picked = pick(item);
         String key = text(picked == null ? expression.evaluate(effort, item) : picked);
         if (key == null) {
-            throw new ExpressionException(expression.text(), "a key must be a string or a number");
+            throw new ExpressionException(expression.text(), "a key must be a string or a number between -2^63 and 2^63; send longer numbers as strings");
         }
         if (key.length() <= MOST_KEPT_CHARACTERS) {
             item.keepDecoded(new Found(expression, key));
@@ -83,9 +84,7 @@ public final class Keys {
         return switch (result) {
             case String text -> quoted(text);
             case Long _, UnsignedLong _ -> result.toString();
-            case Double real
-            when real == Math.rint(real) && Math.abs(real) < ABOVE_ALL_INTEGERS -> new BigDecimal(real).toPlainString();
-            case Double real when Double.isFinite(real) -> real.toString();
+            case Double real when Math.abs(real) < ROUNDED_FROM -> real == Math.rint(real) ? Long.toString(real.longValue()) : real.toString();
             default -> null;
         };
     }
