@@ -69,11 +69,11 @@ final class DeadCommand {
     @Command(
             name = "retry",
             header = {
-                "Move dead letters to the tail of the fifo that they came from.",
+                "Move dead letters to the tail of the buffer that they came from.",
                 "",
                 "  tidelock dead retry orders --all"
             },
-            description = "A letter stays if that fifo is full or gone.")
+            description = "A letter stays if that buffer is full or gone.")
     void retry(@Mixin Choice choice, @Mixin ClusterOption cluster, @Mixin Output output) {
         release("dead-retry", "Retried", choice, cluster, output);
     }
@@ -106,10 +106,14 @@ final class DeadCommand {
         output.report(total, () -> Output.line(verb + " " + Output.count(total.done(), "dead letter") + "."));
         if (stayed > 0) {
             throw Failure.refused(Output.count(stayed, "letter")
-                    + " stayed: a letter can go back only to a fifo that is still there and has room");
+                    + " stayed: a letter can go back only to a fifo or delay that is still there and has room");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));
+        }
+        long taken = choice.ids.stream().distinct().count() - done;
+        if (taken > 0) {
+            throw Failure.refused("a reader of dead-letter took " + Output.count(taken, "letter") + " meanwhile");
         }
     }
 

@@ -40,7 +40,7 @@ public final class Dead {
     public record Choice(String connector, List<String> ids) {}
 
     /**
-     * What became of them.
+     * What became of them. Any others were taken from their port meanwhile.
      *
      * @param done how many were retried or dropped
      * @param stayed how many could not go back

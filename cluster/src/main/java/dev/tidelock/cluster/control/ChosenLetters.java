@@ -13,12 +13,12 @@ import java.util.Set;
 /** Finds the dead letters that an operator has named. */
 final class ChosenLetters {
     private final Set<String> sought;
-    private final int count;
+    private final Set<String> named;
     private final boolean retry;
 
     ChosenLetters(List<String> ids, boolean retry) {
         this.sought = new LinkedHashSet<>(ids);
-        this.count = sought.size();
+        this.named = Set.copyOf(ids);
         this.retry = retry;
     }
 
@@ -44,7 +44,13 @@ final class ChosenLetters {
         return found;
     }
 
-    Dead.Outcome outcome(long done) {
-        return new Dead.Outcome(done, count - sought.size() - done, List.copyOf(sought));
+    /** A letter that was found and not moved has stayed only if no reader has taken it since. */
+    Dead.Outcome outcome(long done, Letters letters) {
+        long unmoved = named.size() - sought.size() - done;
+        long stayed = 0;
+        while (stayed < unmoved && letters.hasMore()) {
+            stayed += letters.next().stream().filter(letter -> named.contains(letter.id())).count();
+        }
+        return new Dead.Outcome(done, stayed, List.copyOf(sought));
     }
 }

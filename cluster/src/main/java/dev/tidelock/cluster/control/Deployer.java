@@ -261,7 +261,7 @@ final class Deployer {
                 List<Overrides.Letter> letters = chosen.next(running.id(), rollouts.letters(running));
                 if (letters.isEmpty()) {
                     LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
-                    return chosen.outcome(done);
+                    return chosen.outcome(done, rollouts.letters(running));
                 }
                 rollouts.settle(name);
                 var _ = rollouts.glance(name, running);

@@ -24,6 +24,7 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -137,6 +138,7 @@ public final class Inheritance {
     private final Map<Layouts.EndName, Found> unassigned = new LinkedHashMap<>();
     private final Map<Layouts.EndName, Target> targets = new HashMap<>();
     private final Map<String, List<Slice>> slices = new LinkedHashMap<>();
+    private final Set<String> refilledDelays = new HashSet<>();
     private final Map<Integer, SortedMap<Leg, List<Move>>> moves = new HashMap<>();
     /** By new shard and old, as if no value were shared. */
     private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
@@ -306,7 +308,7 @@ public final class Inheritance {
         }
     }
 
-    /** Drops a dead letter, or moves it to the tail of its fifo. It stays if that is full or gone. */
+    /** Drops a dead letter, or moves it to the tail of its fifo or delay. It stays if that is full or gone. */
     private void release(Overrides.Letter letter, Map<String, Buffer> buffers) {
         if (letter.origin() == null) {
             dropped += cutOut(letter) == null ? 0 : 1;
@@ -314,15 +316,23 @@ public final class Inheritance {
         }
         Buffer origin = buffers.get(letter.origin());
         List<Slice> filling = slices.get(letter.origin());
-        if (origin == null || origin.keyed() != null || filling == null || total(filling) >= origin.capacity()) {
+        if (origin == null || !takesLetters(origin) || filling == null || total(filling) >= origin.capacity()) {
             return;
         }
         Found from = cutOut(letter);
         if (from != null) {
+            if (origin.keyed() != null) {
+                refilledDelays.add(origin.name());
+            }
             filling.add(new Slice(
                     from, 0, 0, List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.base64())))));
             dropped++;
         }
+    }
+
+    /** What a join or jobs gives is not what it takes. */
+    private static boolean takesLetters(Buffer buffer) {
+        return buffer.keyed() == null || buffer.keyed() instanceof Primitive.Delay;
     }
 
     /** Returns the stock that had it, or null if it has been taken meanwhile. */
@@ -415,14 +425,14 @@ public final class Inheritance {
     }
 
     private void fill(String buffer, List<Slice> filling) {
-        Target target = target(End.Kind.POP, buffer);
         long total = total(filling);
         int leg = 0;
         for (int index = 0; index < filling.size(); index++) {
             Slice slice = filling.get(index);
+            Target target = target(buffer, slice);
             // Within one consignment the moves to an end keep their order.
             if (index > 0
-                    && slice.from().shard() != filling.get(index - 1).from().shard()) {
+                    && (slice.from().shard() != filling.get(index - 1).from().shard() || !target.equals(target(buffer, filling.get(index - 1))))) {
                 leg++;
             }
             Stock from = slice.from().stock();
@@ -433,10 +443,19 @@ public final class Inheritance {
                     target.end(),
                     skip,
                     slice.count(),
-                    index == 0 ? total : Move.LATER,
+                    index == 0 && !entersDelay(buffer, slice) ? total : Move.LATER,
                     slice.letters());
             send(target.shard(), leg, slice.from(), move);
         }
+    }
+
+    /** A delay's contents go to its output, which stands for all of it. Its letters come in by its input, and so wait afresh. */
+    private Target target(String buffer, Slice slice) {
+        return target(entersDelay(buffer, slice) ? End.Kind.PUSH : End.Kind.POP, buffer);
+    }
+
+    private boolean entersDelay(String buffer, Slice slice) {
+        return refilledDelays.contains(buffer) && !slice.letters().isEmpty();
     }
 
     private void bequeathPorts(Layout layout, Definition after) {
