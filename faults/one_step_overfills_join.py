@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One step brings items of two keys to a `join` that has one place left. It must not then hold more than its k groups."""
+"""One step brings items of two keys to a `join` that has one place left. It must not then hold over k groups."""
 
 from cluster import Cluster, Verdict, run
 

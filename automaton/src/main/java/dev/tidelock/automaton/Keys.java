@@ -63,7 +63,9 @@ public final class Keys {
         Object picked = pick(item);
         String key = text(picked == null ? expression.evaluate(effort, item) : picked);
         if (key == null) {
-            throw new ExpressionException(expression.text(), "a key must be a string or a number between -2^63 and 2^63; send longer numbers as strings");
+            throw new ExpressionException(
+                    expression.text(),
+                    "a key must be a string or a number between -2^63 and 2^63; send longer numbers as strings");
         }
         if (key.length() <= MOST_KEPT_CHARACTERS) {
             item.keepDecoded(new Found(expression, key));
@@ -84,7 +86,9 @@ public final class Keys {
         return switch (result) {
             case String text -> quoted(text);
             case Long _, UnsignedLong _ -> result.toString();
-            case Double real when Math.abs(real) < ROUNDED_FROM -> real == Math.rint(real) ? Long.toString(real.longValue()) : real.toString();
+            case Double real
+            when Math.abs(real) < ROUNDED_FROM ->
+                real == Math.rint(real) ? Long.toString(real.longValue()) : real.toString();
             default -> null;
         };
     }

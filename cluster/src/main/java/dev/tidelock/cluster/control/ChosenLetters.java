@@ -49,7 +49,9 @@ final class ChosenLetters {
         long unmoved = named.size() - sought.size() - done;
         long stayed = 0;
         while (stayed < unmoved && letters.hasMore()) {
-            stayed += letters.next().stream().filter(letter -> named.contains(letter.id())).count();
+            stayed += letters.next().stream()
+                    .filter(letter -> named.contains(letter.id()))
+                    .count();
         }
         return new Dead.Outcome(done, stayed, List.copyOf(sought));
     }

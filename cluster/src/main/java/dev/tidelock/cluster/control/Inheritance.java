@@ -432,7 +432,8 @@ public final class Inheritance {
             Target target = target(buffer, slice);
             // Within one consignment the moves to an end keep their order.
             if (index > 0
-                    && (slice.from().shard() != filling.get(index - 1).from().shard() || !target.equals(target(buffer, filling.get(index - 1))))) {
+                    && (slice.from().shard() != filling.get(index - 1).from().shard()
+                            || !target.equals(target(buffer, filling.get(index - 1))))) {
                 leg++;
             }
             Stock from = slice.from().stock();

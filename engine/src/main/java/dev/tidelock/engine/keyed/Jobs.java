@@ -51,6 +51,9 @@ final class Jobs implements Kind {
     /** Jobs that are over stay on disk behind one that waits. Past this much, that one moves into its row. */
     private static final long PINNED_BYTES = 64 << 20;
 
+    /** Finished jobs go to their outlet so much at a time. The rest follow as those of their key are taken. */
+    private static final long MOST_RELEASED_BYTES = 4 << 20;
+
     // Past either of these, a job's latest error replaces the one before.
     private static final int MOST_ERRORS = 1000;
     private static final int MOST_ERROR_BYTES = 1 << 20;
@@ -347,7 +350,14 @@ final class Jobs implements Kind {
         boolean hasMemory = !table.isFull()
                 && !table.queues.get(OUT).isOverLimit()
                 && !table.queues.get(FAILED).isOverLimit();
-        return hasMemory ? hasCandidates() : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty();
+        return hasMemory
+                ? hasCandidates()
+                : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.element());
+    }
+
+    /** Its result may have to stay in its row until its key's earlier ones have been taken. */
+    private boolean awaitsReader(Job job) {
+        return job.line.leaving > 0 && table.isOverfull();
     }
 
     private boolean isOvertaken() {
@@ -469,13 +479,18 @@ final class Jobs implements Kind {
 
     private void forgetTaken(int exit) {
         Deque<Job> jobs = leavingBy(exit);
+        long releasedBytes = 0;
         while (jobs.size() > table.queues.get(exit).items.size()) {
             Line line = jobs.element().line;
             table.drop(jobs.remove().id);
             line.leaving--;
-            while (!line.finished.isEmpty() && mayLeave(line.finished.element())) {
+            while (!line.finished.isEmpty()
+                    && mayLeave(line.finished.element())
+                    && (line.leaving == 0 || releasedBytes < MOST_RELEASED_BYTES)) {
                 Job next = line.finished.remove();
-                leave(next, itemsOf(next).getFirst());
+                Value output = itemsOf(next).getFirst();
+                releasedBytes += output.size();
+                leave(next, output);
             }
             if (line.leaving == 0 && line.unfinished.isEmpty()) {
                 lines.remove(line.key);

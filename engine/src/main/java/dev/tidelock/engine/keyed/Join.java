@@ -54,6 +54,11 @@ final class Join implements Kind {
             first = only;
             last = only;
         }
+
+        /** Whether the oldest group lacks that input and no other. */
+        boolean isCompletedBy(int input) {
+            return first.equals(lacking[input]) && Collections.frequency(Arrays.asList(lacking), first) == 1;
+        }
     }
 
     private record Arrival(long stepId, int input) {}
@@ -173,7 +178,7 @@ final class Join implements Kind {
             return true;
         }
         Line line = isCrowded() ? null : lines.get(keys.of(item));
-        return line != null && line.lacking[input] != null;
+        return line != null && line.lacking[input] != null && (!table.isOverfull() || line.isCompletedBy(input));
     }
 
     @Override

@@ -59,6 +59,11 @@ final class Table {
         return weight.isOverLimit();
     }
 
+    /** Whether even the rows that it has may not grow. */
+    boolean isOverfull() {
+        return weight.isFarOverLimit();
+    }
+
     boolean isSliceOver() {
         return part.context.firing.isSliceOver();
     }

@@ -125,6 +125,11 @@ public final class Account {
                             && budget.whole.allows(bytes, 0, 0));
         }
 
+        /** Whether the pool holds twice its limit, which holders reach that must grow before they can shrink. */
+        public boolean isOverdrawn() {
+            return pool.usedBytes() / 2 > pool.limitBytes();
+        }
+
         /** Counts so many bytes as soon as there is room, and then runs {@code granted}. The caller gives them back. */
         public void reserve(long moreBytes, Runnable granted) {
             reservations.add(new Reservation(moreBytes, granted));

@@ -38,6 +38,11 @@ public abstract class Occupant {
         return overLimit;
     }
 
+    /** Whether it may not even grow in order to shrink later. */
+    public final boolean isFarOverLimit() {
+        return overLimit && use.isOverdrawn();
+    }
+
     /** Returns whether {@link #isOverLimit} has changed. */
     public final boolean weigh(long newHeapBytes) {
         if (newHeapBytes < heapBytes || heapBytes == 0) {

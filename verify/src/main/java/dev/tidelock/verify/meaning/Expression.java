@@ -129,9 +129,10 @@ public final class Expression {
     Value key(Value item) throws ExpressionFailure {
         return switch (run(List.of(item))) {
             case String text -> new Value(Json.write(text), false);
-            case Double real when Math.abs(real) >= Math.pow(2, 63) -> throw new ExpressionFailure("the key is too large a number");
-            case Double real when real % 1 == 0 ->
-                Value.json(new BigDecimal(real).toBigInteger().toString());
+            case Double real
+            when Math.abs(real) >= Math.pow(2, 63) -> throw new ExpressionFailure("the key is too large a number");
+            case Double real
+            when real % 1 == 0 -> Value.json(new BigDecimal(real).toBigInteger().toString());
             case Number number when Double.isFinite(number.doubleValue()) -> Value.json(number.toString());
             default -> throw new ExpressionFailure("the key is no string or number");
         };
