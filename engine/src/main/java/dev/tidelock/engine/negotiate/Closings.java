@@ -202,9 +202,10 @@ final class Closings {
         LiveEnd port = lane.end;
         boolean holds = port.custody == Custody.HERE;
         boolean isRoot = negotiation.tree.parent() == Tree.NO_PARENT;
-        if (port.definition.lossy()) {
+        boolean lossy = port.definition.lossy();
+        if (lossy && (!holds || port.uses > 0 || view.attempts.isAttempted(port.viewIndex))) {
             // Its home binds the takes, so any step that is under way may serve this one.
-            return holds && port.uses == 0 && !view.attempts.isAttempted(port.viewIndex);
+            return false;
         }
         if (!holds && !isRoot) {
             return false;
@@ -226,7 +227,7 @@ final class Closings {
         }
         Optional<Prospects.Candidate> step = prospects.step(port.viewIndex, _ -> true);
         if (step.isEmpty()) {
-            return isRoot && !view.attempts.isAttempted(port.viewIndex);
+            return (isRoot || lossy) && !view.attempts.isAttempted(port.viewIndex);
         }
         // The planner has passed it over, perhaps as too large.
         return view.attempts.isAtRest()

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Costly regions beside cheap ones, and large offers. Each reading of the processor's clock takes 50 µs. */
 class FairTurnsTest {
-    private static final String COSTLY = "filter<\"value.all(a, value.exists_one(b, b == a))\">";
-    private static final Value LONG_LIST =
+    static final String COSTLY = "filter<\"value.all(a, value.exists_one(b, b == a))\">";
+    static final Value LONG_LIST =
             Value.json(IntStream.range(0, 95).boxed().toList().toString());
     private static final int MEBIBYTE = 1 << 20;
 

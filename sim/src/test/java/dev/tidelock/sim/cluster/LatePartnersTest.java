@@ -1,5 +1,7 @@
 package dev.tidelock.sim.cluster;
 
+import static dev.tidelock.sim.cluster.FairTurnsTest.COSTLY;
+import static dev.tidelock.sim.cluster.FairTurnsTest.LONG_LIST;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -56,6 +58,29 @@ class LatePartnersTest {
         }
 
         assertThat(reader.taken).containsExactly(item(1), item(2), item(3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"sync, in=0 m=0 out=1", "sync, in=1 m=1 out=0", "lossy, in=0 m=0 out=1", "lossy, in=1 m=1 out=0"})
+    void norWhileItsStepIsSoughtOnAnotherThread(String channel, String placement) {
+        Lockstep cluster =
+                new Lockstep("(in, out) { variable(in, k) %s(k, m) %s(m, out) }".formatted(COSTLY, channel), placement);
+        Service reader = cluster.open("out");
+        cluster.open("in").put(LONG_LIST);
+        cluster.run(100);
+        List<Lockstep.Host> hosts = cluster.shards().stream().map(cluster::host).toList();
+        for (Lockstep.Host host : hosts) {
+            host.nanosPerReading = 50_000;
+            host.jobsHeld = true;
+        }
+
+        reader.poll(0);
+        cluster.run(200);
+        hosts.forEach(host -> host.jobsHeld = false);
+        cluster.run(500);
+
+        assertThat(cluster.count("searches_aside")).isPositive();
+        assertThat(reader.taken).containsExactly(LONG_LIST);
     }
 
     @ParameterizedTest
