@@ -94,27 +94,6 @@ class Networks(Case):
             self.cluster.connect(driver, cluster=relay.address).reader(sink).send("take")
         self.assert_each_crosses_once(relays)
 
-    def test_a_dead_way_to_a_server_is_soon_left_for_its_other_address(self) -> None:
-        leader = self.cluster.ports[self.cluster.leader()]
-        large = as_json("x" * 20_000)
-        for do in "put", "take":
-            relay = self.relay_to(leader)
-            source, sink = self.cluster.new_queue()
-            if do == "take":
-                writer = self.drivers[0].writer(source)
-                for _ in range(2 * len(self.drivers)):
-                    writer.call("put", value=as_json(1))
-            drivers = [self.cluster.connect(one, cluster=relay.address) for one in self.drivers]
-            sessions = [one.writer(source) if do == "put" else one.reader(sink) for one in drivers]
-            for session in sessions:
-                session.call(do, value=large)
-            relay.swallow()
-            for session in sessions:
-                session.send(do, value=large, timeoutMs=6_000)
-            for driver in drivers:
-                with self.subTest(driver.language, do=do):
-                    self.assertEqual(driver.receive()["outcome"], "completed")
-
     def test_a_socket_that_carries_nothing_is_replaced_after_ten_seconds(self) -> None:
         relay = self.relay_to(self.start_stand_in(_echo))
         for do in "put", "take":

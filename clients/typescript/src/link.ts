@@ -21,8 +21,6 @@ const GREETING_TICKS = 1_000 / TICK_MS;
 const QUEUED_OPENING_TICKS = 2_000 / TICK_MS;
 /** How long the first part of a slow response may take. */
 const FIRST_BYTES_TICKS = 1_000 / TICK_MS;
-/** How long a large request may take to draw a first word from the server. */
-const FIRST_RECEIPT_TICKS = 2_000 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
 const LONG_SEARCH_TICKS = 10_000 / TICK_MS;
 /** A link with this many outcomes in that time is busy. */
@@ -64,8 +62,6 @@ interface Stream {
   server: string;
   /** Other addresses that have led to its server during this transfer. */
   readonly aliases: Set<string>;
-  /** Whether it has replaced a stream to the same server. If it is quiet too, the link is slow and not dead. */
-  rerouted: boolean;
   bytesRead: number;
   writes: number;
   dropped: boolean;
@@ -218,9 +214,7 @@ export class Link {
 
   #mayBeInTransfer(): boolean {
     const stream = this.#current;
-    if (stream === undefined) return false;
-    const sending = stream.channel.sendsLarge && (stream.rerouted || stream.quietTicks < FIRST_RECEIPT_TICKS);
-    return stream.behindTransfer || sending || stream.quietTicks < FIRST_BYTES_TICKS;
+    return !!stream && (stream.behindTransfer || stream.channel.sendsLarge || stream.quietTicks < FIRST_BYTES_TICKS);
   }
 
   #openStream(address: string): void {
@@ -234,7 +228,6 @@ export class Link {
       behindTransfer: false,
       server: "",
       aliases: new Set(),
-      rerouted: false,
       bytesRead: 0,
       writes: 0,
       dropped: false,
@@ -303,7 +296,6 @@ export class Link {
       this.#drop(stream);
       return;
     }
-    if (opened) stream.rerouted = this.#current?.server === serverOf(opened);
     if (stream !== this.#current || stream.quietTicks >= SUSPECT_TICKS) {
       this.#servers.answered(stream.address);
       if (opened || stream === this.#current) this.#settleOn(stream);

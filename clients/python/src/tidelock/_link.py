@@ -156,7 +156,10 @@ class Link:
         if stream.dropped:
             return
         opened = stream is not self._current and response.HasField("opened")
-        if opened and self._current is not None and not self._may_replace(self._current, stream, response.opened):
+        if opened and self._current is not None and self._current.is_better_than(response.opened):
+            self._current.aliases.add(stream.address)
+            stream.quiet_ticks = 0
+            self._drop(stream)
             return
         if stream is not self._current or stream.quiet_ticks >= _SUSPECT_TICKS:
             self._servers.answered(stream.address)
@@ -177,16 +180,6 @@ class Link:
             self._open_after(stream, response.error.generation)
         elif response.HasField("error"):
             self._rejected(stream, from_wire(response.error))
-
-    def _may_replace(self, current: Stream, stream: Stream, opened: wire.Opened) -> bool:
-        """Drops the new stream if it may not."""
-        stream.rerouted = current.fallbacks == set(opened.fallbacks)
-        if current.is_better_than(opened):
-            current.aliases.add(stream.address)
-            stream.quiet_ticks = 0
-            self._drop(stream)
-            return False
-        return True
 
     def on_close(self, stream: Stream, final: Code | None, cause: str) -> None:
         if stream.dropped:

@@ -48,25 +48,14 @@ class Channel:
         self.responses = 0
         # An item may take long to arrive, and only gRPC sees parts of a message. Its keepalive judges such a channel.
         self.brings_items = False
-        # The size of its largest response with an item so far.
-        self.largest_bytes = 0
         # Whether its requests may take a while to draw a first word from the server.
         self.sends_large = False
-        self._session = self.grpc.stream_stream("/tidelock.v1.Ports/Session", self._encode, self._decode)
+        self._session = self.grpc.stream_stream("/tidelock.v1.Ports/Session", self._encode, wire.Response.FromString)
 
     def _encode(self, request: wire.Request) -> bytes:
         encoded: bytes = request.SerializeToString()
         self.sends_large |= len(encoded) >= _FRAME_BYTES
         return encoded
-
-    def _decode(self, encoded: bytes) -> wire.Response:
-        response: wire.Response = wire.Response.FromString(encoded)
-        if len(encoded) > self.largest_bytes and self.brings_items and any(run.values for run in response.completed):
-            self.largest_bytes = len(encoded)
-        return response
-
-    def may_bring_large(self) -> bool:
-        return self.brings_items and not 0 < self.largest_bytes < _FRAME_BYTES
 
     def call(self, token: str) -> Any:
         self.streams += 1

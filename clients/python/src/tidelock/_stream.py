@@ -13,8 +13,6 @@ from tidelock._ticker import ticks
 PING_TICKS = ticks(0.2)
 # How long the first part of a slow response may take.
 _FIRST_BYTES_TICKS = ticks(1)
-# How long a large request may take to draw a first word from the server.
-_FIRST_RECEIPT_TICKS = ticks(2)
 
 _FINAL_STATUSES = {
     grpc.StatusCode.UNAUTHENTICATED: Code.UNAUTHENTICATED,
@@ -49,8 +47,6 @@ class Stream:
         self.fallbacks: set[str] = set()
         # Other addresses that have led to its server during this transfer.
         self.aliases: set[str] = set()
-        # Whether it has replaced a stream to the same server. If it is quiet too, the link is slow and not dead.
-        self.rerouted = False
         # Whether things have gone on arriving on its connection since it became quiet.
         self._behind_transfer = False
         self.wake = asyncio.Event()
@@ -71,9 +67,7 @@ class Stream:
         return self._behind_transfer or self.channel.brings_items
 
     def may_be_in_transfer(self) -> bool:
-        sending = self.channel.sends_large and (self.rerouted or self.quiet_ticks < _FIRST_RECEIPT_TICKS)
-        receiving = self._behind_transfer or self.channel.may_bring_large()
-        return sending or receiving or self.quiet_ticks < _FIRST_BYTES_TICKS
+        return self.may_be_behind_transfer() or self.channel.sends_large or self.quiet_ticks < _FIRST_BYTES_TICKS
 
     def is_better_than(self, other: wire.Opened) -> bool:
         """Moving to the same server under another address would only start a transfer again."""

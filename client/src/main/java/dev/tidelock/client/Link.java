@@ -74,9 +74,6 @@ final class Link {
     /** How long the first part of a slow response may take. */
     private static final int FIRST_BYTES_TICKS = Loop.ticks(1_000);
 
-    /** How long a large request may take to draw a first word from the server. */
-    private static final int FIRST_RECEIPT_TICKS = Loop.ticks(2_000);
-
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
     /** With this many outcomes in that time, it stands by. The load so bounds such connections, whatever the clients. */
     private static final int BUSY_OUTCOMES = 200;
@@ -347,9 +344,6 @@ final class Link {
         /** Other addresses that have led to its server during this transfer. */
         final Set<String> aliases = new HashSet<>(0);
 
-        /** Whether it has replaced a stream to the same server. If it is quiet too, the link is slow and not dead. */
-        boolean rerouted;
-
         long arrivals;
         boolean accepted;
         /** On an old connection, and not yet greeted. That socket may be in TCP's back-off, or have a long queue. */
@@ -387,9 +381,7 @@ final class Link {
         }
 
         boolean mayBeInTransfer() {
-            return behindTransfer
-                    || (traffic.sendsLarge() && (rerouted || quietTicks < FIRST_RECEIPT_TICKS))
-                    || quietTicks < FIRST_BYTES_TICKS;
+            return behindTransfer || traffic.sendsLarge() || quietTicks < FIRST_BYTES_TICKS;
         }
 
         /** Moving to the same server under another address would only start the transfer again. */
@@ -504,13 +496,12 @@ final class Link {
 
         private void takeOver(Opened opened) {
             attempts.remove(address);
-            fallbacks = Set.copyOf(opened.getFallbacksList());
             if (current != null) {
-                rerouted = current.fallbacks.equals(fallbacks);
                 current.drop();
             }
             current = this;
             everOpened = true;
+            fallbacks = Set.copyOf(opened.getFallbacksList());
             // Later streams go on in this generation, and are turned away once another session has opened the name.
             open = open.toBuilder()
                     .setResume(false)
