@@ -34,8 +34,8 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 
 **Costs.**
 
-- If the way to one of a server's two addresses dies, a client moves to the other after 1 s, or 2 s if it has sent large values. At first those waited the full 10 s, as did every Python reader.
-  Now only a stream that has moved once already does, so under about 130 kbit/s one value starts twice. A Python reader still needs 10 s if it has had a large item, or none yet.
+- If the way to one of a server's two addresses dies, a connection that has sent large values, or a Python reader's, needs the full 10 s to move to the other.
+  Moving after 1 or 2 s was tried and undone: a slow item was then fetched twice (`test_a_slow_item_is_fetched_once`).
   The server could say whether it still hears the old connection. That was not built: it needs a field and a registry for that one case.
 - A proxy that speaks HTTP/2 can keep a connection alive while one stream's way on is dead: by other streams' traffic, or by answering Python's keepalive. If that server still leads, the proxy's own timeout ends the wait.
 - Requests that have partly arrived still count against the server's network buffers. Past that limit, those go that have moved least lately.
