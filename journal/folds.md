@@ -1,7 +1,5 @@
 # Folds
 
-**Not in the product yet.** The work so far is `attempts/folds.patch`.
-
 **Problem.** A hub mirrors every port and rule below it. With groups ten times as large it keeps five to eight times as much, a step of `spray` allocates five times as much there,
 and a port behind a filter is lent and returned for each item that passes.
 
@@ -17,12 +15,13 @@ A leaf offers each tree of ports behind a cut wire as one end, a `Fold`. The hub
 | No early votes at first. | Each put would wait for another commit. | The vote lists the real holds (`Binding`), unless there are over eight for each need. |
 | Any fragment folds. | One with a neighbour below it must plan through its own fold. | Only a fragment that is a leaf of every tree folds. |
 
-A dropped put fires at home, or is held with its client's next passing put.
+A dropped put fires at home, or is held with its client's next passing put. `why` asks a fold's home which ports are meant, and while a trace runs, votes name them.
 
 | Bug on the way | Found by | Cure |
 |---|---|---|
 | A held drop's step id reached the hub in an early vote before its reservation was saved. The next leader drew it again. | A seed with faults | Such a vote waits for the log. |
 | A pool's verdict overtook a share of the same turn, which then fell short for ever. | A timed seed | Those verdicts leave after the shares. |
+| A sketch named a cell by its old index, so items for a `variable` went to the dead letters. | One seed of 2,000 | Ends are numbered first. A third of the folded seeds now put rules beside a fold. |
 
 ## Figures
 
@@ -36,6 +35,8 @@ A dropped put fires at home, or is held with its client's next passing put.
 | 12 of 300 | 8,024, 231 | 8.0, 4.0 | 483, 442 |
 | `spray`, 20 of 5 | 308, 215 | 255, 219 | 3,280, 3,277 |
 | 20 of 50 | 2,365, 95 | 1,363, 153 | 19,520, 2,197 |
+| 10 of 50, only with folds | 56 | 84 | 1,098 |
+| 10 of 500, only with folds | 56 | 78 | 1,108 |
 
 Groups of five cost more than groups of 50 because they vote early. **Folds do not make `delta` faster**: its hub pays for each step, and not for each writer.
 
@@ -55,17 +56,23 @@ are longer than 1, so `delta` also needs a run to be a packed list of lanes at o
 
 | Run | Result |
 |---|---|
-| `sim/seeds folded 100 800`: random trees under faults, one seed in eight timed | None fails. They have 145,759 needs of folds, 12,963 held drops and 19,858 verdicts on pools. |
-| `FoldsTest` | Nine pass. Six of them fail without folds, and the other three guard what held before. |
-| On earlier states of the patch: 800 `engine`, 800 `calm` and 150 `timed` seeds, and 753 of the simulator's older tests | None fails. |
+| `sim/seeds folded 1 1000` and `2001 200`: random trees under faults, one seed in eight timed | **Seed 2080 fails.** See below. |
+| `FoldsTest` | 13 pass, and **`aPollerDoesNotHideItsPoolFromARouter` fails**. |
+| 1,000 `engine`, 1,000 `calm` and 150 `timed` seeds | None fails. |
+| The lints, the engine's tests, and those in `sim.cluster` but `SimulationTest`, `KeyedTest`, `BackupTest` and `BacklogTest` | They passed before that test was added. |
+| Three real servers, with each shape as six groups of ten, for 5 s at low rates | No violation. `sieve`'s `negotiatedShare` is 0.15, and `why` names real ports. |
+| Five bugs planted by hand | Seeds catch one, and `FoldsTest` two. 100 seeds miss the other two: no `followsLastHolder` at a fold, and no look at a pool in `Sight`. |
 
-It has not run on real servers, and does not pass the lints yet.
+No fault script, test of `cli` or `cluster`, or rate has been run.
 
 ## What remains
 
-1. **`trace` names the fold**, such as `in[1] and 99 more`, and not the port. The home should report its part of the step. This must be mended before folds land.
+1. **A poller can starve its pool.** This must be mended before pools land. A verdict voids the places of patient takes too, for a round trip. If takes keep timing out, a router
+   above gives every item to a rival. Seed 2080 has that shape. A cure, not tried: the offer also says how many places would be left without the closing takes, and at its verdict the mirror
+   gives those their new numbers itself, as the home will. Source folds do not depend on this.
 2. **Transformers** keep a tree open. One that fails may refuse its put only when the rest of the step could fire, so the offer must mark such an item. Results need a budget too.
 3. **Waiting requests still cost the hub memory.** If every writer waits, or every reader behind a router, it grows with the group. A window of the oldest lanes would break the order by age, unless the hub waits at its edge.
 4. **Open trees.** Fragments with two neighbours, the root's own ports, filters in front of takes, and ways that part and rejoin, as in Quaymark's `gate`.
 5. A replicator of over eight ports votes a commit later than before. Under a router, a pool gets its age back only a round trip after each step.
-6. A fold's lanes are not counted in `Budget`. No seed has made a fold a reason, so that path has never run. `spec/loans.pml` lacks pools.
+6. A put's timeout waits for its filters, however slow. Two takes with a timeout of 0 behind one replicator meet only within a turn, as on one shard.
+7. No seed was seen to make a fold a reason. `spec/loans.pml` lacks pools, `sim/planted-bugs` lacks folds, and the changelog has no entry.

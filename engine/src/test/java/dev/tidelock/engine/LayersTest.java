@@ -30,11 +30,12 @@ class LayersTest {
             layer("port", "store turn part end"),
             layer("buffer", "proto store link turn part end"),
             layer("keyed", "store turn part end buffer"),
+            layer("fold", "store turn part end port"),
             layer("commit", "proto store link turn part end port"),
             layer("negotiate", "proto store link turn part end port commit"),
             layer("deploy", "store turn"),
             layer("move", "proto store link turn part deploy"),
-            layer("shard", "proto store link turn part end port buffer keyed commit negotiate deploy move"));
+            layer("shard", "proto store link turn part end port buffer keyed fold commit negotiate deploy move"));
 
     private static final JavaClasses ENGINE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

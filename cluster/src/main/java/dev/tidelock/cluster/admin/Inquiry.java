@@ -72,13 +72,16 @@ final class Inquiry {
                     List.of(),
                     unconfirmed);
         }
-        EndAt start = new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, port);
+        EndAt start = endAt(at, port);
         Set<Explanation.Cause> causes = new LinkedHashSet<>();
         Set<EndAt> reached = new HashSet<>(Set.of(start));
         List<EndAt> open = new ArrayList<>(List.of(start));
         for (Deadline deadline = Deadline.after(PATIENCE); !open.isEmpty() && !deadline.passed(); ) {
             List<EndAt> wave = open.subList(0, Math.min(open.size(), BUFFERS_AT_ONCE));
             List<Explanation.Cause> found = calls.all(List.copyOf(wave), this::explain).stream()
+                    .flatMap(List::stream)
+                    .toList();
+            found = calls.all(found, this::unfold).stream()
                     .flatMap(List::stream)
                     .toList();
             wave.clear();
@@ -103,19 +106,38 @@ final class Inquiry {
     private List<Explanation.Cause> explain(EndAt end) {
         Set<Explanation.Cause> known = new LinkedHashSet<>();
         Set<Integer> asked = new HashSet<>();
+        List<Explanation.Cause> insideFold = new ArrayList<>();
+        String name = end.name();
         for (int shard = end.place().shard(); shard != -1 && asked.add(shard); ) {
-            var question =
-                    new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), end.name());
+            var question = new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), name);
             try {
                 Explanation answer = leaderCalls.call(shard, Queries.WHY, question, ASK_PATIENCE);
                 known.removeIf(cause -> cause.kind() != Explanation.Kind.HALF_CUT_OFF);
                 known.addAll(answer.causes());
+                known.addAll(insideFold);
+                if (answer.fold() != null) {
+                    insideFold.addAll(answer.causes());
+                    name = answer.fold();
+                }
                 shard = answer.askShard();
             } catch (ClusterException e) {
                 known.add(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, ""));
             }
         }
         return List.copyOf(known);
+    }
+
+    /** Only a fold's own shard knows which of its ports are meant. */
+    private List<Explanation.Cause> unfold(Explanation.Cause cause) {
+        return Explanation.firstPortOf(cause.name())
+                .filter(_ -> cause.kind() != Explanation.Kind.STRUCTURE)
+                .map(layout.ports()::get)
+                .map(at -> explain(endAt(at, cause.name())))
+                .orElse(List.of(cause));
+    }
+
+    private static EndAt endAt(Layout.PortPlace at, String name) {
+        return new EndAt(at.place(), at.operation() == Operation.PUT ? End.Kind.PUT : End.Kind.TAKE, name);
     }
 
     private Optional<EndAt> farEnd(Explanation.Cause cause) {

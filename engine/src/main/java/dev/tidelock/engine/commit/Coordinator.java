@@ -196,6 +196,9 @@ public final class Coordinator {
             piece.votes.voted(round.askedNanos, context.nowNanos);
             stopWaitingFor(round, piece);
             cut(round, vote.getPrefix());
+            if (vote.getUsedCount() > 0) {
+                round.usedNames.put(piece, vote.getUsedList().iterator());
+            }
             if (vote.hasLook()) {
                 round.farTakes.heard(piece, vote.getLook());
                 looks.heard(round, piece, vote.getPrefix(), vote.getLook());
@@ -204,6 +207,9 @@ public final class Coordinator {
             long earlyTerm = vote.getParticipantTerm();
             if (earlyTerm > 0) {
                 round.earlyParticipants.put(piece, earlyTerm);
+                if (!vote.getBinding().isEmpty()) {
+                    round.bindings.put(piece, vote.getBinding());
+                }
                 dropFencedVotes(round);
             }
         }
@@ -419,7 +425,7 @@ public final class Coordinator {
             }
             end.release(hold, true);
         }
-        region.stepHappened(settled);
+        region.stepHappened(settled, round.takeNames(holds));
         return true;
     }
 
@@ -472,7 +478,7 @@ public final class Coordinator {
         openRounds.clear();
         int hops = 0;
         for (Round round : opened) {
-            relay.forward(round.close(reliesOnBuffers));
+            relay.forward(round.close(reliesOnBuffers, !region.part.tracers.isEmpty()));
             looks.closed(round);
             if (round.shares.isEmpty()) {
                 reconsider();

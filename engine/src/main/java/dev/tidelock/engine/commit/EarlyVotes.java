@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
@@ -43,6 +44,14 @@ final class EarlyVotes {
     /** To be called after the round's commit is written, so that both are in one record. */
     void saveCopies(Round round, List<Hold> committed) {
         for (Piece piece : round.earlyParticipants.keySet()) {
+            ByteString binding = round.bindings.get(piece);
+            if (binding != null) {
+                List<Hold> planned = committed.stream()
+                        .filter(hold -> hold.end().piece == piece)
+                        .toList();
+                region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), Binding.decode(binding, planned)));
+                continue;
+            }
             List<Effect.SavedHold> holds = new ArrayList<>();
             for (Hold hold : committed) {
                 if (hold.end().piece == piece) {

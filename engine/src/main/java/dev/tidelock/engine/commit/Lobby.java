@@ -29,8 +29,8 @@ final class Lobby {
     void enter(RoundId round, boolean reliesOnBuffers, List<Messages.Need> needs, Runnable prepare) {
         List<OwnEnd> awaited = new ArrayList<>(0);
         for (Messages.Need need : needs) {
-            OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
-            if (end.isBlockedBriefly()
+            if (region.own.offeredEnds().get(need.getEnd()) instanceof OwnEnd end
+                    && end.isBlockedBriefly()
                     && (!reliesOnBuffers || end.outranksBlocker(Chain.of(round)))
                     && !awaited.contains(end)) {
                 awaited.add(end);

@@ -1,14 +1,17 @@
 package dev.tidelock.engine.commit;
 
 import dev.tidelock.automaton.Sieve;
+import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
@@ -25,7 +28,7 @@ final class Needs {
     private final Chain chain;
     private final List<Messages.Item> items;
     private final @Nullable Value[] values;
-    private final Map<OwnEnd, Sieve> sieves = new HashMap<>(0);
+    private final Map<LiveEnd, Sieve> sieves = new HashMap<>(0);
 
     Needs(Region region, Topology topology, RoundId round, List<Messages.Item> items) {
         this.topology = topology;
@@ -36,35 +39,58 @@ final class Needs {
         this.values = new Value[items.size()];
     }
 
-    /** The hold that meets the need, or null if none can. Outside the {@link Lobby}, a need never waits. */
+    /**
+     * The hold that meets the need, or null if none can. Outside the {@link Lobby}, a need never waits.
+     *
+     * @param stored gets the holds that the log is to have: that one, or those that it stands for at a fold
+     */
     @Nullable
-    Hold meet(Messages.Need need) {
-        OwnEnd end = (OwnEnd) region.own.ends.get(need.getEnd());
+    Hold meet(Messages.Need need, List<Hold> stored) {
+        LiveEnd end = region.own.offeredEnds().get(need.getEnd());
         Hold hold = end.admits(chain) && !topology.isRevoked(end, round.shard()) && followsLastHolder(end, need)
                 ? hold(end, need)
                 : null;
 
-        if (hold == null) {
-            // A coordinator orders its own steps, and one of them may use this end and rely on the other.
-            if (!end.outranksBlocker(chain)) {
-                end.needRefused();
-            }
-            end.contentUnreported = true;
-            region.report(end);
+        if (hold != null && (end instanceof Fold fold ? bind(fold, hold, stored) : stored.add(hold))) {
+            return hold;
         }
-        return hold;
+        // A coordinator orders its own steps, and one of them may use this end and rely on the other.
+        if (end instanceof OwnEnd own && !own.outranksBlocker(chain)) {
+            own.needRefused();
+        }
+        end.contentUnreported = true;
+        region.report(end);
+        return null;
+    }
+
+    private boolean bind(Fold fold, Hold hold, List<Hold> stored) {
+        int first = stored.size();
+        region.context.count(Counter.FOLDED_NEEDS);
+        if (hold.lane() == null) {
+            fold.ports.forEach(port -> stored.add(Hold.reason(port, hold.step(), hold.stepId(), null)));
+        } else if (!fold.bind(hold, stored)) {
+            return false;
+        }
+        for (int place = first; place < stored.size(); place++) {
+            if (!stored.get(place).end().admits(chain)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The coordinator must know whom the round follows, or it would not void it if that one fails. */
-    private boolean followsLastHolder(OwnEnd end, Messages.Need need) {
+    private boolean followsLastHolder(LiveEnd end, Messages.Need need) {
         return !end.isHeld() || end.lastRound == round.number() || end.lastRound == need.getAfter();
     }
 
-    private @Nullable Hold hold(OwnEnd end, Messages.Need need) {
+    private @Nullable Hold hold(LiveEnd end, Messages.Need need) {
         int step = need.getStep();
         long stepId = need.getStepId();
         if (need.getOptional()) {
-            return end.first() != null || end.isKnown() ? end.sink(step, stepId, value(need)) : null;
+            return end instanceof OwnEnd port && (port.first() != null || port.isKnown())
+                    ? port.sink(step, stepId, value(need))
+                    : null;
         }
         if (need.getSieved()) {
             Sieve sieve = sieves.computeIfAbsent(end, _ -> Json.read(need.getSieve(), Sieve.class));
@@ -81,7 +107,7 @@ final class Needs {
             return end.digest() == need.getExpected() ? Hold.use(end, null, step, stepId, value(need), null) : null;
         }
         if (end.definition.lossy()) {
-            return end.sink(step, stepId, value(need));
+            return ((OwnEnd) end).sink(step, stepId, value(need));
         }
         Lane lane = end.lane(need.getLane());
         if (lane == null || !lane.isFree() || lane.cursor != need.getIndex()) {

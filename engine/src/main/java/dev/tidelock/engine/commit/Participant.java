@@ -1,6 +1,9 @@
 package dev.tidelock.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -45,6 +48,7 @@ final class Participant {
         boolean voted;
 
         boolean inherited;
+        boolean traced;
 
         final Sight sight;
 
@@ -63,9 +67,17 @@ final class Participant {
         @Nullable
         List<Integer> decisionRoute;
 
-        Prepared(Effect.Prepare record) {
+        /** Null if the fragment has no folds. */
+        final @Nullable Binding binding;
+
+        Prepared(Effect.Prepare record, Region region) {
+            this.binding = region.own.hasFolds() ? new Binding() : null;
             this.record = record;
             this.sight = new Sight(record.round(), holds);
+        }
+
+        Messages.Look describe(Messages.Look seen) {
+            return FarTakes.describe(seen, binding == null ? holds : binding.byNeed(holds));
         }
     }
 
@@ -111,7 +123,8 @@ final class Participant {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
-        Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()));
+        Prepared share =
+                new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()), region);
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
                 : holdLongestPrefix(share, new Needs(region, topology, round, items), needs);
@@ -120,6 +133,7 @@ final class Participant {
             return;
         }
         context.count(Counter.PREPARES);
+        share.traced = wanted.getTraced();
         share.look = share.sight.look(context.ticket());
         region.part.write(share.record);
         inDoubt.put(round, share);
@@ -128,7 +142,8 @@ final class Participant {
             context.count(Counter.EARLY_VOTES);
             vote(share, prefix, region.part.self.term(), votesLast);
         };
-        if (!pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
+        boolean fitsVote = share.binding == null || share.binding.fitsVote(share.holds, context);
+        if (!fitsVote || !pledges.voteEarly(round, share.record.route(), share.holds, earlyVote)) {
             context.afterCommit(() -> {
                 if (!share.voted) {
                     vote(share, prefix, 0, votesLast);
@@ -143,7 +158,7 @@ final class Participant {
         Messages.Notice.Builder vote = Wire.notice(Messages.Notice.Kind.VOTE, round, routeBack, 0);
         if (share != null && !share.inherited && share.decisionRoute == null) {
             Sight.Finding finding = share.sight.lookAgain(mayBind);
-            vote.setPrefix(finding.prefix()).setLook(FarTakes.describe(finding.look(), share.holds));
+            vote.setPrefix(finding.prefix()).setLook(share.describe(finding.look()));
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
                 List<Effect.SavedHold> holds =
@@ -158,7 +173,7 @@ final class Participant {
     /** Takes up the holds of a share that an earlier leader prepared. */
     void recover(Effect.Prepare record) {
         context.count(Counter.RECOVERED_PREPARES);
-        Prepared share = new Prepared(record);
+        Prepared share = new Prepared(record, region);
         share.voted = true;
         share.old = true;
         share.inherited = true;
@@ -175,12 +190,21 @@ final class Participant {
                     && !Chain.of(record.round()).equals(port.owner)) {
                 port.setHeldLanesAside();
             }
+            if (end.fold != null
+                    && end.fold.isHeld()
+                    && !Chain.of(record.round()).equals(end.fold.owner)) {
+                setHeldLanesAside(end.fold);
+            }
             // A gap means that a round before this one was aborted, and so will this one be.
             end.broken |= lane != null && lane.cursor != held.index();
             Hold.Role role = held.reason() ? Hold.Role.REASON : Hold.Role.USE;
             acquire(
                     share,
                     new Hold(end, role, lane, held.index(), held.step(), use.step(), use.value(), use.refusal()));
+            if (end.fold != null) {
+                requireNonNull(share.binding)
+                        .acquire(Hold.of(end.fold, role, held.step(), use.step(), null), record.round());
+            }
         }
         inDoubt.put(record.round(), share);
         ask.schedule();
@@ -242,7 +266,13 @@ final class Participant {
                         prefix)
                 .setParticipantTerm(earlyTerm);
         if (share.look != null) {
-            vote.setLook(FarTakes.describe(share.look, share.holds));
+            vote.setLook(share.describe(share.look));
+        }
+        if (earlyTerm > 0 && share.binding != null) {
+            vote.setBinding(share.binding.encode(share.record.round(), share.holds));
+        }
+        if (share.traced && share.binding != null) {
+            vote.addAllUsed(share.binding.names(share.holds));
         }
         relay.send(vote.build(), !votesLast);
     }
@@ -254,20 +284,30 @@ final class Participant {
 
     private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
         List<Hold> step = new ArrayList<>();
+        List<Hold> onFolds = new ArrayList<>(0);
         for (int next = 0; next < wanted.size(); next++) {
             Messages.Need need = wanted.get(next);
-            Hold hold = needs.meet(need);
+            Hold hold = needs.meet(need, step);
             if (hold == null) {
                 return need.getStep();
             }
-            step.add(hold);
+            if (share.binding != null) {
+                share.binding.noteNeedMet(share.holds.size() + step.size());
+            }
+            if (hold.end() instanceof Fold) {
+                onFolds.add(hold);
+            }
             // A step is judged whole, on the state before it.
             if (next + 1 == wanted.size() || wanted.get(next + 1).getStep() != need.getStep()) {
                 for (Hold met : step) {
                     share.record.holds().add(saved(met));
                     acquire(share, met);
                 }
+                for (int place = 0; place < onFolds.size(); place++) {
+                    requireNonNull(share.binding).acquire(onFolds.get(place), share.record.round());
+                }
                 step.clear();
+                onFolds.clear();
             }
         }
         return Round.WHOLE;
@@ -299,8 +339,14 @@ final class Participant {
                 // The decision and the share are both saved, so the answer can go at once.
                 ((OwnEnd) hold.end())
                         .applied(hold, share.record.holds().get(index).use(), share.voted);
+                if (share.binding != null && share.binding.isTakenAlong(hold, index)) {
+                    region.stepHappened(List.of(hold));
+                }
             }
             hold.end().release(hold, happened);
+        }
+        if (share.binding != null) {
+            share.binding.release(share.prefix);
         }
         pledges.release(share.holds);
         region.part.noteActivity();
@@ -338,10 +384,21 @@ final class Participant {
         if (overdue.isEmpty()) {
             return;
         }
-        for (LiveEnd end : region.own.ends) {
+        for (LiveEnd end : region.own.offeredEnds()) {
             if (end instanceof PortEnd port && overdue.contains(port.owner) && port.hasBystander()) {
                 port.setHeldLanesAside();
+            } else if (end instanceof Fold fold
+                    && overdue.contains(fold.owner)
+                    && fold.ports.stream().anyMatch(port -> ((PortEnd) port).hasBystander())) {
+                setHeldLanesAside(fold);
             }
+        }
+    }
+
+    private void setHeldLanesAside(Fold fold) {
+        if (fold.reasons == 0) {
+            fold.ports.stream().filter(LiveEnd::isHeld).forEach(port -> ((PortEnd) port).setHeldLanesAside());
+            inDoubt.values().forEach(share -> requireNonNull(share.binding).letGo(fold));
         }
     }
 

@@ -40,6 +40,7 @@ final class PledgeRecovery {
     void add(Effect.Pledge pledge) {
         PortEnd port = (PortEnd) region.storedEnd(pledge.end());
         port.recovering = true;
+        port.changed();
         ports.add(port);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.commit;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,6 +71,12 @@ public final class Round {
 
     /** The fragments that voted before saving their shares, with the terms in which they did. */
     final Map<Piece, Long> earlyParticipants = new LinkedHashMap<>(0);
+
+    /** For those of them that have folds, the encoded {@link Binding}. */
+    final Map<Piece, ByteString> bindings = new HashMap<>(0);
+
+    /** While it is traced: the ends that fragments with folds use for the needs that have yet to commit. */
+    final Map<Piece, Iterator<Messages.Notice.Names>> usedNames = new HashMap<>(0);
 
     /** The coordinator's own sinks at which it has reserved room. */
     final Set<LiveEnd> sinks = new LinkedHashSet<>(2);
@@ -145,6 +153,21 @@ public final class Round {
         return holds.subList(committedHolds, past);
     }
 
+    /** To be called once for each step that commits, in order. */
+    Map<LiveEnd, List<String>> takeNames(List<Hold> step) {
+        if (usedNames.isEmpty()) {
+            return Map.of();
+        }
+        Map<LiveEnd, List<String>> names = new HashMap<>();
+        for (Hold hold : step) {
+            Iterator<Messages.Notice.Names> used = usedNames.get(hold.end().piece);
+            if (used != null) {
+                names.putIfAbsent(hold.end(), used.next().getNamesList());
+            }
+        }
+        return names;
+    }
+
     void countUnreserved(int change) {
         sinks.forEach(sink -> {
             sink.unreserved += change;
@@ -217,7 +240,7 @@ public final class Round {
         holds.add(hold);
     }
 
-    Messages.Prepare close(boolean reliesOnBuffers) {
+    Messages.Prepare close(boolean reliesOnBuffers, boolean traced) {
         open = false;
         if (!expectedRoom.isEmpty()) {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
@@ -228,6 +251,7 @@ public final class Round {
         shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
                 .addAllRoute(piece.route)
                 .setReliesOnBuffers(reliesOnBuffers)
+                .setTraced(traced)
                 .setNeeds(needs.build().toByteString())));
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         shares.values().forEach(Messages.Needs.Builder::clear);

@@ -70,7 +70,7 @@ final class Sight {
             }
             if (isWholeEnd(hold)) {
                 since = Math.max(since, end.history.unchangedSince(nowTicket));
-            } else if (hold.optional() && lane != null) {
+            } else if ((hold.optional() || (end.fold != null && end.kind().sink())) && lane != null) {
                 since = Math.max(since, Math.max(end.history.usedTicket, lane.thereSince(hold.index(), nowTicket)));
             }
         }

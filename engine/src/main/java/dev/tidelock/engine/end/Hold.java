@@ -69,6 +69,11 @@ public record Hold(
         return new Hold(end, Role.REASON, lane, lane == null ? 0 : lane.cursor, step, stepId, null, null);
     }
 
+    /** The same hold, on a request that its {@link Fold} stands for. */
+    public Hold at(Lane client, long seq) {
+        return new Hold(client.end, role, client, seq, step, stepId, value, refusal);
+    }
+
     boolean isUseOf(End.Kind kind) {
         return role == Role.USE && end.kind() == kind;
     }

@@ -73,9 +73,24 @@ public abstract class Lane {
     /** No step will serve the closing requests below that index, so they are to be refused. */
     public void dismiss(long limit) {}
 
-    /** For a mirror: the limit of the last verdict on it that still stands. */
+    /** For a mirror: the limit of the last verdict on it that still stands. For a pool's, the question that it answered. */
     public long dismissedLimit() {
         return Long.MIN_VALUE;
+    }
+
+    /** Whether its positions are places in a {@link Fold}, which name no request. Such a lane has a negative id. */
+    public boolean isPooled() {
+        return id < 0;
+    }
+
+    /** For a pool that is closing: the number by which a verdict names the takes that have timed out. Otherwise 0. */
+    public long question() {
+        return 0;
+    }
+
+    /** For such a pool: the limit that it will at least have without those takes. */
+    public long firmLimit() {
+        return 0;
     }
 
     public boolean isFree() {

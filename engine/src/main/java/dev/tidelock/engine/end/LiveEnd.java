@@ -29,6 +29,12 @@ public abstract class LiveEnd {
     /** Its number in its fragment. */
     public final int index;
 
+    /** Its number in offers, loans and shares. That differs only in a fragment with folds. */
+    public int offeredIndex;
+
+    /** The fold that is offered in its place, if any. */
+    public @Nullable Fold fold;
+
     /** Its number in the region's automaton, or -1 if that has not been built over it. */
     public int viewIndex = -1;
 
@@ -99,6 +105,7 @@ public abstract class LiveEnd {
         this.opensLetters =
                 definition.kind() == End.Kind.TAKE && definition.name().equals(Connector.DEAD_LETTER);
         this.index = index;
+        this.offeredIndex = index;
         this.holder = piece.shard();
         this.usage = new Usage(region.context.ticket());
     }

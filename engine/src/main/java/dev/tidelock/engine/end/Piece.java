@@ -22,6 +22,7 @@ public final class Piece {
     public final VoteTiming votes = new VoteTiming();
 
     private @Nullable ByteString sketch;
+    private @Nullable List<LiveEnd> folded;
 
     public Piece(Fragment fragment, List<Integer> route, @Nullable ByteString sketch) {
         this.fragment = fragment;
@@ -35,6 +36,22 @@ public final class Piece {
 
     public boolean isOwn() {
         return route.size() == 1;
+    }
+
+    /** The ends of its sketch. */
+    public List<LiveEnd> offeredEnds() {
+        return folded == null ? ends : folded;
+    }
+
+    /** Only its own leader can tell. */
+    public boolean hasFolds() {
+        return folded != null;
+    }
+
+    /** Has it offer a smaller fragment, with these ends. */
+    public void offerAs(Fragment reduced, List<LiveEnd> offeredEnds) {
+        sketch = Json.write(reduced);
+        folded = offeredEnds;
     }
 
     public ByteString sketch() {

@@ -12,6 +12,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
@@ -162,6 +163,11 @@ public abstract class Region {
 
     /** The refusal of a put is agreed on like a step, but is none. */
     public void stepHappened(List<Hold> holds) {
+        stepHappened(holds, Map.of());
+    }
+
+    /** The same, with the ports that the step uses inside each fold, for traces. */
+    public void stepHappened(List<Hold> holds, Map<LiveEnd, List<String>> hidden) {
         for (Hold hold : holds) {
             if (hold.refusal() != null) {
                 return;
@@ -177,8 +183,11 @@ public abstract class Region {
         if (!part.tracers.isEmpty() && !holds.isEmpty()) {
             List<TracedStep.Use> uses = holds.stream()
                     .filter(hold -> hold.role() != Hold.Role.REASON)
-                    .map(hold -> new TracedStep.Use(
-                            hold.end().kind(), hold.end().definition.name(), hold.value()))
+                    .flatMap(hold -> hidden
+                            .getOrDefault(
+                                    hold.end(), List.of(hold.end().definition.name()))
+                            .stream()
+                            .map(name -> new TracedStep.Use(hold.end().kind(), name, hold.value())))
                     .toList();
             TracedStep step = new TracedStep(part.tracers.steps(), stepId, Journal.isNegotiated(stepId), uses);
             context.afterCommit(() -> part.tracers.tell(step));

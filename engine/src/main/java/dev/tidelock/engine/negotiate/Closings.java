@@ -6,6 +6,7 @@ import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Prospects;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.end.Custody;
+import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -38,6 +39,7 @@ final class Closings {
     /** A lane's first closing request. */
     private static final class Closing {
         final long position;
+        final long question;
 
         /** When it was heard of. */
         final long ticket;
@@ -50,6 +52,7 @@ final class Closings {
 
         Closing(Lane lane) {
             position = lane.position();
+            question = lane.question();
             ticket = lane.end.region.context.ticket();
             reasons = lane.end.pastReasons + lane.end.reasons;
         }
@@ -59,6 +62,10 @@ final class Closings {
     private final Region region;
     private final Coordinator coordinator;
     private final Chore judge;
+
+    /** A verdict takes room from a pool, so it must follow this turn's shares. */
+    private final Chore tellPools;
+
     private final SequencedMap<Lane, Closing> closing = new LinkedHashMap<>(0);
     private final Set<Lane> untold = new LinkedHashSet<>(0);
 
@@ -67,15 +74,16 @@ final class Closings {
         this.region = negotiation.region;
         this.coordinator = negotiation.commit.coordinator;
         this.judge = new Chore(region.context.sweeping::add, this::judge);
+        this.tellPools = new Chore(region.context.closing::add, () -> tellHomes(true));
     }
 
     /** The lane is closing. If it has had a verdict, its request may have been repeated since, and has it again. */
     void add(Lane lane) {
-        if (lane.dismissedLimit() > lane.position()) {
+        if (!lane.isPooled() && lane.dismissedLimit() > lane.position()) {
             untold.add(lane);
         }
         Closing known = closing.get(lane);
-        if (known == null || known.position != lane.position()) {
+        if (known == null || known.position != lane.position() || known.question != lane.question()) {
             closing.put(lane, new Closing(lane));
         }
         judge.schedule();
@@ -149,7 +157,10 @@ final class Closings {
         if (!closing.isEmpty() && negotiation.isPlanning()) {
             judgeAll(negotiation.view());
         }
-        tellHomes();
+        tellHomes(false);
+        if (!untold.isEmpty()) {
+            tellPools.schedule();
+        }
     }
 
     /** Those that must wait on go to the back, so that each has its turn if there is no time for all. */
@@ -207,6 +218,10 @@ final class Closings {
             // Its home binds the takes, so any step that is under way may serve this one.
             return false;
         }
+        if (port instanceof Fold) {
+            // Each of its steps crosses its wire, so none can be decided here.
+            return holds;
+        }
         if (!holds && !isRoot) {
             return false;
         }
@@ -240,11 +255,13 @@ final class Closings {
         return end.broken || (end.awaitsItems() && !end.hasSupply() && Outlook.isInService(end));
     }
 
-    /** Whether its first free request is closing, and no round holds an earlier one. */
+    /** Whether its first free request is closing, and no round holds an earlier one of the same client. */
     private static boolean isUndecided(Lane lane) {
         return lane.isFree()
                 && lane.cursor < lane.closingLimit()
-                && lane.cursor == Math.max(lane.position(), lane.dismissedLimit());
+                && (lane.isPooled()
+                        ? !lane.end.broken && lane.question() != lane.dismissedLimit()
+                        : lane.cursor == Math.max(lane.position(), lane.dismissedLimit()));
     }
 
     private boolean dismiss(Lane lane, long limit) {
@@ -260,9 +277,11 @@ final class Closings {
         return true;
     }
 
-    private void tellHomes() {
+    private void tellHomes(boolean ofPools) {
         Map<Piece, Messages.Loans.Builder> byHome = new LinkedHashMap<>();
-        for (Lane lane : untold) {
+        for (Lane lane :
+                untold.stream().filter(any -> any.isPooled() == ofPools).toList()) {
+            untold.remove(lane);
             region.context.count(Counter.VERDICTS);
             byHome.computeIfAbsent(
                             lane.end.piece, home -> Messages.Loans.newBuilder().addAllRoute(home.route))
@@ -271,7 +290,7 @@ final class Closings {
                             .setLane(lane.id)
                             .setLimit(lane.dismissedLimit()));
         }
-        untold.clear();
+
         byHome.values().forEach(loans -> negotiation.forward(loans.build()));
     }
 }

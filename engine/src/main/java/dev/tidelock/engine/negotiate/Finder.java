@@ -6,6 +6,8 @@ import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.end.Allowance;
+import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
@@ -90,7 +92,7 @@ final class Finder {
                 return false;
             }
         }
-        if (allowance.renew(view).covers(0) && !slow) {
+        if (allowance.renew(view.size()).covers(0) && !slow) {
             try {
                 step.limit(region.part.budget.stepBytes());
                 step.wantOptions(withOptions);

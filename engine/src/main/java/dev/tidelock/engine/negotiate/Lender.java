@@ -58,12 +58,12 @@ final class Lender {
     void lendAllToRoot() {
         int root = negotiation.path().getFirst();
         if (root != home) {
-            region.own.ends.forEach(end -> note(end, root, Interest.ASK));
+            region.own.offeredEnds().forEach(end -> note(end, root, Interest.ASK));
         }
     }
 
     void noteNewPath() {
-        unreviewed.addAll(region.own.ends);
+        unreviewed.addAll(region.own.offeredEnds());
     }
 
     /** The end may have got what a fragment watches for. */
@@ -83,13 +83,13 @@ final class Lender {
                     .build());
         }
         for (Messages.Loans.Verdict verdict : loans.getVerdictsList()) {
-            Lane lane = region.own.ends.get(verdict.getEnd()).lane(verdict.getLane());
+            Lane lane = region.own.offeredEnds().get(verdict.getEnd()).lane(verdict.getLane());
             if (lane != null && !isRevoked(lane.end, borrower)) {
                 lane.dismiss(verdict.getLimit());
             }
         }
         for (Messages.Loans.Wish wish : loans.getWishesList()) {
-            LiveEnd end = region.own.ends.get(wish.getEnd());
+            LiveEnd end = region.own.offeredEnds().get(wish.getEnd());
             // A wish that has crossed the loan on its way has been met.
             if (end.holder == borrower && end.loan != wish.getReturned()) {
                 continue;

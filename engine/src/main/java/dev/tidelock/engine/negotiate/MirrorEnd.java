@@ -66,8 +66,11 @@ final class MirrorEnd extends LiveEnd {
             contentUnreported = true;
         }
         for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
-            MirrorLane lane =
-                    lanes.computeIfAbsent(laneOffer.getLane(), id -> new MirrorLane(id, laneOffer.getPosition()));
+            MirrorLane lane = lanes.computeIfAbsent(
+                    laneOffer.getLane(),
+                    id -> id < 0
+                            ? new MirrorPool(id, laneOffer.getPosition())
+                            : new MirrorLane(id, laneOffer.getPosition()));
             lane.update(laneOffer);
             if (laneOffer.getLimit() == lane.cursor && laneOffer.getPosition() == lane.cursor && !lane.more) {
                 lanes.remove(lane.id);
@@ -147,7 +150,53 @@ final class MirrorEnd extends LiveEnd {
         return offeredOwner == null ? owner : offeredOwner;
     }
 
-    private final class MirrorLane extends Lane {
+    /** A verdict leaves it the places that need no closing take, so that it is not out of sight while the verdict travels. */
+    private final class MirrorPool extends MirrorLane {
+        private static final long NONE = -1;
+
+        private long question;
+        private long firmLimit;
+        private long answered = NONE;
+
+        MirrorPool(int id, long position) {
+            super(id, position);
+        }
+
+        @Override
+        void update(Messages.LaneOffer offer) {
+            question = offer.getQuestion();
+            firmLimit = offer.getFirmLimit();
+            super.update(offer);
+        }
+
+        @Override
+        public long question() {
+            return question;
+        }
+
+        @Override
+        public long firmLimit() {
+            return firmLimit;
+        }
+
+        @Override
+        public long limit() {
+            return answered == question ? Math.max(firmLimit, position()) : super.limit();
+        }
+
+        @Override
+        public void dismiss(long below) {
+            answered = below > position() ? question : NONE;
+            refresh();
+        }
+
+        @Override
+        public long dismissedLimit() {
+            return answered;
+        }
+    }
+
+    private class MirrorLane extends Lane {
         /** It starts at the position. A sink's stays empty. */
         private final Ring<Value> items;
 

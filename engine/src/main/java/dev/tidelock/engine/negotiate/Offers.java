@@ -70,7 +70,7 @@ final class Offers {
     /** The tree has mended, and its coordinator can use no end until it hears that the rounds from before have let go. */
     void noteNewPath() {
         for (Piece piece : negotiation.subtree.pieces()) {
-            piece.ends.forEach(end -> end.releaseIsAwaited = end.knownOwner() != null);
+            piece.offeredEnds().forEach(end -> end.releaseIsAwaited = end.knownOwner() != null);
         }
     }
 
@@ -168,7 +168,7 @@ final class Offers {
     private void reportWhole(Piece piece) {
         piece.offered = true;
         hurry(Urgency.NOW);
-        for (LiveEnd end : piece.ends) {
+        for (LiveEnd end : piece.offeredEnds()) {
             end.contentUnreported = true;
             report(end);
             for (Lane lane : end.lanes()) {
@@ -184,7 +184,7 @@ final class Offers {
     private Messages.EndOffer.Builder describe(LiveEnd end) {
         Messages.EndOffer.Builder offer = Messages.EndOffer.newBuilder()
                 .setShard(end.piece.shard())
-                .setEnd(end.index)
+                .setEnd(end.offeredIndex)
                 .setBlocked(end.isOutOfService() && !end.isBlockedBriefly())
                 .setHolder(end.holder)
                 .setLoan(end.loan)
@@ -248,6 +248,9 @@ final class Offers {
         }
         lane.ageUnreported = false;
         offer.setClosing((int) (lane.closingLimit() - position));
+        if (lane.isPooled()) {
+            offer.setQuestion(lane.question()).setFirmLimit(lane.firmLimit());
+        }
         if (lane.offeredClosing || offer.getClosing() > 0) {
             hurry(Urgency.NOW);
         }
@@ -260,7 +263,7 @@ final class Offers {
                 hurry(urgencyOfMoreRoom(lane.end, known - position, limit - position));
             }
             lane.offered = limit;
-            return offer.setLimit(limit);
+            return offer.setLimit(limit).setMore(lane.end.kind() == End.Kind.TAKE && lane.hasMore());
         }
         long next = Math.clamp(lane.offered, position, limit);
         while (next < Math.min(limit, position + ITEMS_PER_LANE)

@@ -125,6 +125,9 @@ public final class PortEnd extends OwnEnd {
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);
+        if (fold != null) {
+            fold.forget(lane);
+        }
 
         region.part.write(new Effect.ForgetClient(store.index(), lane.id));
     }

@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.CellEnd;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.fold.Folding;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.ClientLane;
@@ -245,6 +246,7 @@ final class AssembledPart {
             AssembledRegion region = new AssembledRegion(live, fragment, ends.size());
             regions.put(region.id, region);
             fragment.ends().forEach(end -> addEnd(region, definitions));
+            Folding.apply(region);
             region.schedule();
         }
         for (KeyedStore stored : store.keyed()) {

@@ -5,6 +5,7 @@ import dev.tidelock.engine.commit.Topology;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.negotiate.Negotiation;
@@ -26,17 +27,27 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void wake(LiveEnd end) {
-        negotiation.wake(end);
+        if (end.fold == null) {
+            negotiation.wake(end);
+        }
     }
 
     @Override
     public void report(LiveEnd end) {
-        negotiation.report(end);
+        if (end.fold == null) {
+            negotiation.report(end);
+        } else {
+            end.fold.noteChange((OwnEnd) end);
+        }
     }
 
     @Override
     public void report(Lane lane) {
-        negotiation.report(lane);
+        if (lane.end.fold == null) {
+            negotiation.report(lane);
+        } else {
+            lane.end.fold.noteChange(lane);
+        }
     }
 
     @Override
@@ -61,7 +72,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public boolean awaitsVerdict(Lane lane) {
-        return negotiation.awaitsVerdict(lane);
+        return lane.end.fold == null ? negotiation.awaitsVerdict(lane) : lane.end.fold.awaitsVerdict(lane);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidelock.automaton.Obstacle;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
@@ -19,6 +20,7 @@ import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Describes a live part to operators. It changes nothing. */
 final class Inspection {
@@ -49,7 +51,7 @@ final class Inspection {
                     new Explanation(askShard, List.of(new Explanation.Cause(Explanation.Kind.UNREACHABLE, shard, ""))));
             return;
         }
-        LiveEnd end = piece.ends.stream()
+        LiveEnd end = Stream.concat(piece.ends.stream(), piece.offeredEnds().stream())
                 .filter(any -> any.kind() == kind && any.definition.name().equals(name))
                 .findFirst()
                 .orElse(null);
@@ -58,8 +60,20 @@ final class Inspection {
             answer.accept(new Explanation(askShard, causes));
             return;
         }
+        if (end instanceof Fold fold) {
+            Stream.concat(fold.ports.stream().filter(Inspection::isObstructed), fold.lacks())
+                    .distinct()
+                    .forEach(port -> causes.add(cause(port)));
+            answer.accept(new Explanation(NO_SHARD, causes));
+            return;
+        }
         if (isObstructed(end)) {
             causes.add(cause(end));
+        }
+        if (end.fold != null && askShard != NO_SHARD) {
+            end.fold.lacksBeside(end).forEach(port -> causes.add(cause(port)));
+            answer.accept(new Explanation(askShard, causes, end.fold.definition.name()));
+            return;
         }
         if (end instanceof BufferEnd own && own.isCutOff()) {
             causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));

@@ -132,7 +132,11 @@ public sealed interface Effect {
             long step,
             long fingerprint,
             @Nullable Value value,
-            @Nullable String refusal) implements Effect {}
+            @Nullable String refusal) implements Effect {
+        public Use withValue(@Nullable Value other) {
+            return new Use(end, lane, step, fingerprint, other, refusal);
+        }
+    }
 
     /** As a take's {@link Use}, with the item at that index of a chunk. So a backlog is not logged again as it drains. */
     record TakeSealed(int end, int lane, long step, Chunk chunk, int index) implements Effect {

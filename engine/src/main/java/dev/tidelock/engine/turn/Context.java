@@ -72,7 +72,7 @@ public final class Context {
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();
         this.term = term;
-        this.journal = new Journal(store);
+        this.journal = new Journal(store, this::openRecord);
         this.links = new Links(store.shard(), term, listener, peer -> host.suspects(peer));
         this.firing = new Firing(() -> host, journal);
 
@@ -92,6 +92,11 @@ public final class Context {
     public long ticket() {
         tickets = Math.max(tickets + 1, nowNanos - ticketOriginNanos);
         return tickets;
+    }
+
+    /** Whether no later leader can draw a step id that this one has. */
+    public boolean areStepIdsSaved() {
+        return isSaved(journal.reservingRecord);
     }
 
     /** See {@link Host#epochMillis}. */

@@ -9,6 +9,7 @@ import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's way to change durable state: each effect applies at once, and joins the turn's record. */
@@ -19,12 +20,17 @@ public final class Journal {
     private static final long STEPS_RESERVED_AT_ONCE = 1 << 20;
 
     private final Store store;
+    private final LongSupplier openRecord;
     private final RecordWriter record = new RecordWriter();
     private List<Effect> effects = new ArrayList<>();
     private @Nullable PartStore selected;
     private long nextStep;
 
-    Journal(Store store) {
+    /** The last record that has reserved step ids. */
+    long reservingRecord;
+
+    Journal(Store store, LongSupplier openRecord) {
+        this.openRecord = openRecord;
         this.store = store;
         this.nextStep = store.stepLimit();
     }
@@ -37,6 +43,7 @@ public final class Journal {
     public long newStepId(boolean negotiated) {
         if (++nextStep >= store.stepLimit()) {
             write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE));
+            reservingRecord = openRecord.getAsLong();
         }
         return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | nextStep) << 1) | (negotiated ? 1 : 0);
     }

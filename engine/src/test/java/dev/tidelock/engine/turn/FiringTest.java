@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class FiringTest implements Host {
     private static final long STEP_NANOS = 100_000;
 
-    private final Firing firing = new Firing(() -> this, new Journal(new Store(1)));
+    private final Firing firing = new Firing(() -> this, new Journal(new Store(1), () -> 0));
     private long nanos;
 
     @Test

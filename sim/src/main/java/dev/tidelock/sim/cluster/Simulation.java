@@ -73,10 +73,14 @@ public final class Simulation {
 
     /** A run under steady load that holds each step to the {@link WaitBound}. The seed scales its delays by 1, 10 or 100. */
     public static Summary runTimed(long seed) {
+        return runTimed(seed, Scenario::drawContested);
+    }
+
+    private static Summary runTimed(long seed, Function<SplittableRandom, Scenario> draw) {
         return run(
                 seed,
                 new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true),
-                random -> Scenario.drawContested(random).withPatience(0),
+                random -> draw.apply(random).withPatience(0),
                 Simulation::runWithinBound);
     }
 
@@ -90,6 +94,13 @@ public final class Simulation {
                         seed % 4 == 0
                                 ? new Restorer(simulation.world, simulation.random.split(), true)::stop
                                 : () -> {}));
+    }
+
+    /** On a connector whose fragments fold. One seed in eight is as {@link #runTimed}, and the others as {@link #run}. */
+    public static Summary runFolded(long seed) {
+        return seed % 8 == 0
+                ? runTimed(seed, FoldedScenarios::draw)
+                : run(seed, Pace.ERRATIC, FoldedScenarios::draw, simulation -> simulation.runWithFaults(() -> {}));
     }
 
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */

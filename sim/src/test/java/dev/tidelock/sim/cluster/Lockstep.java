@@ -82,6 +82,9 @@ final class Lockstep {
 
         private final long originNanos = clocks == null ? 0 : clocks.nextLong() / 8;
 
+        /** Runs each of its turns and each reading of a frame, so that a test can measure them. */
+        Consumer<Runnable> meter = Runnable::run;
+
         /** Its jobs run only when a test says so. */
         boolean jobsHeld;
 
@@ -98,6 +101,7 @@ final class Lockstep {
 
         private final Deque<Unsaved> uncommitted = new ArrayDeque<>();
         private boolean deposed;
+        long receivedBytes;
 
         private Host(int shard) {
             this.shard = shard;
@@ -159,8 +163,10 @@ final class Lockstep {
             while (!delayed && !outbox.isEmpty() && outbox.element().dueMillis() <= millis) {
                 Turn.Frame frame = outbox.remove().frame();
                 largestFrameBytes = Math.max(largestFrameBytes, frame.bytes().size());
-                host(frame.shard()).machine.heard(shard);
-                host(frame.shard()).engine.receive(frame.bytes());
+                Host receiver = host(frame.shard());
+                receiver.machine.heard(shard);
+                receiver.receivedBytes += frame.bytes().size();
+                receiver.meter.accept(() -> receiver.engine.receive(frame.bytes()));
             }
         }
     }
@@ -372,7 +378,7 @@ final class Lockstep {
         for (long tick = 0; tick < ticks; tick++) {
             beforeEach.run();
             millis++;
-            hosts.values().stream().filter(host -> !host.paused).forEach(Host::takeTurn);
+            hosts.values().stream().filter(host -> !host.paused).forEach(host -> host.meter.accept(host::takeTurn));
             hosts.values().forEach(Host::send);
         }
     }

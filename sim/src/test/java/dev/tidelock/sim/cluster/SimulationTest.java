@@ -49,6 +49,16 @@ class SimulationTest {
     }
 
     @Test
+    void promisesHoldWhereFragmentsFold() {
+        Seeds seeds = Seeds.run(Simulation::runFolded, FIRST, SEEDS / 50);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.totals())
+                .extractingByKeys("folded_needs", "folded_drops", "held_drops", "pooled_holds", "pool_verdicts")
+                .doesNotContain(0L);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         LongStream.range(FIRST, FIRST + 100)
                 .parallel()

@@ -1,30 +1,29 @@
-package dev.tidelock.engine.negotiate;
+package dev.tidelock.engine.end;
 
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.Host;
-import dev.tidelock.engine.end.Region;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One call of an automaton, on a {@link Snapshot} and outside the turns. */
-final class Aside<T> implements Host.Job {
+/** One search or evaluation outside the turns. It reads nothing that a turn can change. */
+public final class Aside<T> implements Host.Job {
     private final Function<Patience, T> call;
     private final Consumer<@Nullable T> then;
     private volatile boolean cancelled;
     private @Nullable T result;
 
     /** @param then gets the result as an input to the engine, or null if the call was cut short */
-    Aside(Function<Patience, T> call, Consumer<@Nullable T> then) {
+    public Aside(Function<Patience, T> call, Consumer<@Nullable T> then) {
         this.call = call;
         this.then = then;
     }
 
-    void start(Region region) {
+    public void start(Region region) {
         region.context.host.runAside(region.part.deployment(), this);
     }
 
-    void cancel() {
+    public void cancel() {
         cancelled = true;
     }
 

@@ -1,10 +1,10 @@
-package dev.tidelock.engine.negotiate;
+package dev.tidelock.engine.end;
 
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.engine.turn.Context;
 
 /** How long an automaton may search within a turn. A wide region has longer, since its steps take that long to apply. */
-final class Allowance implements Patience {
+public final class Allowance implements Patience {
     private static final int ENDS_PER_TURN = 1000;
     private static final long UNSTARTED = Long.MIN_VALUE;
 
@@ -12,19 +12,19 @@ final class Allowance implements Patience {
     private long allowedNanos;
     private long startNanos;
 
-    Allowance(Context context) {
+    public Allowance(Context context) {
         this.context = context;
     }
 
     /** The time runs from the first question, which spares short searches the clock. */
-    Allowance renew(View view) {
-        allowedNanos = context.host.turnNanos() * (1 + view.size() / ENDS_PER_TURN);
+    public Allowance renew(int ends) {
+        allowedNanos = context.host.turnNanos() * (1 + ends / ENDS_PER_TURN);
         startNanos = UNSTARTED;
         return this;
     }
 
     /** Whether a search that took so long would have been well within it. */
-    boolean covers(long tookNanos) {
+    public boolean covers(long tookNanos) {
         return tookNanos < allowedNanos / 2;
     }
 

@@ -1,0 +1,201 @@
+package dev.tidelock.engine.fold;
+
+import dev.tidelock.automaton.Filters;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.port.ClientLane;
+import dev.tidelock.engine.store.Ring;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The puts of one client that reach a {@link SourceFold}'s wire, numbered without gaps. Any other put is <i>stopped</i>: a filter drops it,
+ * or fails on it. That is a step of its own, which fires here as soon as the client's earlier puts are settled. A share that uses a later
+ * put takes it along, so a client's puts still go through in a pipeline.
+ *
+ * <p>The client's {@link Lane#offered} is the first seq that has not been judged, since a withdrawal lowers that.
+ */
+final class PutLane extends Lane {
+    private record Put(long seq, Value item) {}
+
+    final ClientLane client;
+    final @Nullable Filters filters;
+
+    /** Kept by the sifter. */
+    boolean queued;
+
+    private final SourceFold fold;
+    private final Ring<Put> passed;
+
+    /** The causes for stopped puts on which a filter has failed, by seq. */
+    private final NavigableMap<Long, String> refusals = new TreeMap<>();
+
+    /** The puts below this seq were held by an earlier leader's rounds, and have not been judged. */
+    private long judgedFrom;
+
+    PutLane(SourceFold fold, int id, ClientLane client, @Nullable Filters filters) {
+        super(fold, id);
+        this.fold = fold;
+        this.client = client;
+        this.filters = filters;
+        this.passed = new Ring<>(client.position());
+    }
+
+    @Override
+    public long position() {
+        return passed.start();
+    }
+
+    @Override
+    public long limit() {
+        return indexOf(seqLimit());
+    }
+
+    @Override
+    public Value item(long index) {
+        return passed.at(index).item;
+    }
+
+    @Override
+    public boolean hasMore() {
+        return client.offered < seqLimit();
+    }
+
+    @Override
+    public long closingLimit() {
+        return indexOf(client.closingLimit());
+    }
+
+    /** The stopped puts between them need no partner, so they do not time out. */
+    @Override
+    public void dismiss(long limit) {
+        for (long index = position(); index < Math.min(limit, passed.end()); index = Math.max(index + 1, position())) {
+            fireAllStopped();
+            client.dismiss(passed.at(index).seq + 1);
+        }
+    }
+
+    /** Takes in whatever has changed in the client's lane. */
+    void follow() {
+        forgetSettled();
+        forgetWithdrawn();
+        while (filters == null && hasMore()) {
+            note(Filters.Verdict.PASSED);
+        }
+        if (hasMore() || isFirstStopped()) {
+            fold.sifter.add(this);
+        }
+        publish();
+    }
+
+    /** The item that is to be judged next, if it {@linkplain #hasMore has more}. */
+    Value unjudged() {
+        return client.item(client.offered);
+    }
+
+    /** Takes the verdict on that item. The last of a batch must be followed by {@link #publish}. */
+    void note(Filters.Verdict verdict) {
+        if (verdict.passes()) {
+            passed.add(new Put(client.offered, unjudged()));
+        } else if (verdict.refusal() != null) {
+            refusals.put(client.offered, verdict.refusal());
+        }
+        client.offered++;
+    }
+
+    void publish() {
+        refresh();
+        if (client.ageUnreported && isFree() && client.isFree()) {
+            client.ageUnreported = false;
+            backdateTo(client.since);
+        }
+        if (isFree() && isClosing()) {
+            var _ = fold.region.awaitsVerdict(this);
+        }
+    }
+
+    boolean isFirstStopped() {
+        long seq = client.position();
+        return !client.isHeld()
+                && seq < Math.min(client.offered, seqLimit())
+                && (passed.size() == 0 || passed.at(position()).seq != seq);
+    }
+
+    void fireFirst() {
+        fold.region.context.count(Counter.FOLDED_DROPS);
+        fold.region.fire(List.of(stopped(client.position(), 0)));
+    }
+
+    boolean bind(Hold hold, List<Hold> bound) {
+        if (indexOf(client.cursor) != hold.index()) {
+            return false;
+        }
+        long seq = passed.at(hold.index()).seq;
+        for (long earlier = client.cursor; earlier < seq; earlier++) {
+            fold.region.context.count(Counter.HELD_DROPS);
+            bound.add(stopped(earlier, hold.step()));
+        }
+        bound.add(hold.at(client, seq));
+        return true;
+    }
+
+    private void fireAllStopped() {
+        while (isFirstStopped()) {
+            fireFirst();
+        }
+    }
+
+    private Hold stopped(long seq, int step) {
+        long stepId = fold.region.context.journal.newStepId(false);
+        String refusal = refusals.isEmpty() ? null : refusals.get(seq);
+        return new Hold(client.end, Hold.Role.USE, client, seq, step, stepId, client.item(seq), refusal);
+    }
+
+    private long seqLimit() {
+        return client.end.isOutOfService() ? client.position() : client.limit();
+    }
+
+    private void forgetSettled() {
+        passed.dropBefore(indexOf(client.position()));
+        if (!refusals.isEmpty()) {
+            refusals.headMap(client.position()).clear();
+        }
+    }
+
+    /** A put that a round holds keeps its number, whatever its client does. */
+    private void forgetWithdrawn() {
+        long firstFree = Math.max(client.cursor, client.position());
+        if (client.offered < firstFree || judgedFrom > firstFree) {
+            judgedFrom = firstFree;
+            client.offered = firstFree;
+        }
+        client.offered = Math.clamp(seqLimit(), firstFree, client.offered);
+        passed.dropFrom(indexOf(client.offered));
+        offered = Math.min(offered, passed.end());
+        if (!refusals.isEmpty()) {
+            refusals.tailMap(client.offered).clear();
+        }
+    }
+
+    /** Of the first put from that seq on that has passed. */
+    private long indexOf(long seq) {
+        long low = passed.start();
+        long high = passed.end();
+        if (low == high || passed.at(high - 1).seq < seq) {
+            return high;
+        }
+        while (low < high && passed.at(low).seq < seq) {
+            long middle = (++low + high) / 2;
+            if (middle < high && passed.at(middle).seq < seq) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

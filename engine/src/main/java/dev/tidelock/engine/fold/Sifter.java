@@ -1,0 +1,132 @@
+package dev.tidelock.engine.fold;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Filters;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.engine.Host;
+import dev.tidelock.engine.end.Allowance;
+import dev.tidelock.engine.end.Aside;
+import dev.tidelock.engine.end.Fold;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Turnstile;
+import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link SourceFold}'s filters, once for each put, and fires the puts that they stop. It does so in its connector's slice of a
+ * turn. As with a search, a put that takes longer is judged again {@link Aside}, and so are those after it until one is quick.
+ */
+final class Sifter {
+    /** Puts of one client before the others have their turn. */
+    private static final int PUTS_AT_A_TIME = 64;
+
+    private record Judged(Filters.Verdict verdict, long tookNanos) {}
+
+    private final Fold fold;
+    private final Region region;
+    private final Allowance allowance;
+    private final Chore run;
+    private final Turnstile.Ticket place;
+    private final Deque<PutLane> due = new ArrayDeque<>(0);
+    private boolean slow;
+    private boolean aside;
+
+    Sifter(Fold fold) {
+        this.fold = fold;
+        this.region = fold.region;
+        this.allowance = new Allowance(region.context);
+        this.run = new Chore(region.part.firing, this::run);
+        this.place = region.part.searchesAside.new Ticket(run::schedule);
+    }
+
+    boolean hasWork() {
+        return aside || !due.isEmpty();
+    }
+
+    void add(PutLane lane) {
+        if (!lane.queued) {
+            lane.queued = true;
+            due.add(lane);
+            run.schedule();
+        }
+    }
+
+    private void run() {
+        boolean hasTime = true;
+        while (hasTime && !due.isEmpty() && !isWaiting()) {
+            PutLane lane = due.remove();
+            for (int puts = 0; hasTime && puts < PUTS_AT_A_TIME && advance(lane); puts++) {
+                hasTime = !region.context.firing.isSliceOver();
+            }
+            lane.queued = false;
+            lane.follow();
+        }
+        if (!isWaiting()) {
+            place.leave();
+            if (!due.isEmpty()) {
+                run.schedule();
+            }
+        }
+        region.part.saveStepCount();
+    }
+
+    private boolean isWaiting() {
+        return aside || place.isWaiting();
+    }
+
+    /** Returns whether it has fired or judged a put. */
+    private boolean advance(PutLane lane) {
+        if (lane.isFirstStopped()) {
+            lane.fireFirst();
+            return true;
+        }
+        if (!lane.hasMore()) {
+            return false;
+        }
+        Filters filters = requireNonNull(lane.filters);
+        if (allowance.renew(0).covers(0) && !slow) {
+            try {
+                lane.note(filters.judge(lane.unjudged(), allowance));
+                return true;
+            } catch (Patience.RanOut _) {
+                slow = true;
+            }
+        }
+        if (place.enter()) {
+            judgeAside(lane, filters, lane.unjudged());
+        }
+        return false;
+    }
+
+    private void judgeAside(PutLane lane, Filters filters, Value item) {
+        region.context.count(Counter.SEARCHES_ASIDE);
+        Host host = region.context.host;
+        aside = true;
+        new Aside<Judged>(
+                        patience -> {
+                            long startNanos = host.nanos();
+                            return new Judged(filters.judge(item, patience), host.nanos() - startNanos);
+                        },
+                        judged -> conclude(lane, item, judged))
+                .start(region);
+    }
+
+    /** The put may have been withdrawn meanwhile. */
+    private void conclude(PutLane lane, Value item, @Nullable Judged judged) {
+        aside = false;
+        place.leave();
+        slow = judged != null && !allowance.covers(judged.tookNanos);
+        if (judged != null && lane.hasMore() && lane.unjudged().equals(item)) {
+            lane.note(judged.verdict);
+            lane.client.ageUnreported = true;
+        }
+        add(lane);
+        run.schedule();
+        fold.changed();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tidelock.engine.fold;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.automaton.Filters;
+import dev.tidelock.engine.end.Fold;
+import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Put ports that merge into one wire. They behave as one port with all their clients, so that is what is offered: a {@link PutLane} for
+ * each client, without the puts that filters stop. A mirror keeps only the lanes in which a put waits.
+ */
+final class SourceFold extends Fold {
+    final Sifter sifter;
+
+    /** By the index of the port. One with no filter on its way is left out. */
+    private final Map<Integer, Filters> filters = new HashMap<>();
+
+    private final ProxyLanes<PutLane> lanes =
+            new ProxyLanes<>((client, id) -> new PutLane(this, id, client, filters.get(client.end.index)));
+
+    SourceFold(End definition, Region region, int offeredIndex, List<OwnEnd> ports, Branch branch) {
+        super(definition, region, offeredIndex, ports);
+        this.sifter = new Sifter(this);
+        Map<Integer, @Nullable Filters> byNode = new HashMap<>();
+        for (Branch.Node node : branch.nodes()) {
+            Filters ahead = byNode.remove(node.index);
+            if (ahead != null) {
+                node.ends.forEach(end -> filters.put(end, ahead));
+            }
+            for (Fragment.Atom writer : node.writers) {
+                byNode.put(
+                        writer.inputs().getFirst(),
+                        writer.primitive() instanceof Primitive.Filter(String text) ? new Filters(text, ahead) : ahead);
+            }
+        }
+    }
+
+    @Override
+    public Collection<PutLane> lanes() {
+        return lanes.all();
+    }
+
+    @Override
+    public @Nullable Lane lane(int id) {
+        return lanes.get(id);
+    }
+
+    @Override
+    public boolean awaitsItems() {
+        return sifter.hasWork();
+    }
+
+    @Override
+    public boolean bind(Hold hold, List<Hold> bound) {
+        return ((PutLane) requireNonNull(hold.lane())).bind(hold, bound);
+    }
+
+    @Override
+    public void noteChange(Lane client) {
+        lanes.of(client).follow();
+    }
+
+    @Override
+    public void forget(Lane client) {
+        lanes.forget(client);
+    }
+
+    @Override
+    public boolean awaitsVerdict(Lane client) {
+        PutLane lane = lanes.of(client);
+        return !lane.isClosing() || region.awaitsVerdict(lane);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidelock.sim.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Random trees of writers and of readers, on shards of their own around a core, so that most of them fold. */
+final class FoldedScenarios {
+    /** Writers' trees end at {@code a} and {@code b}, and readers' begin at {@code x} and {@code y}. */
+    private static final List<String> CORES = List.of(
+            "sync(a, m) sync(b, m) sync(m, x) sync(m, y)",
+            "sync(a, m) sync(b, m) xrouter(m, x, y)",
+            "sync(a, x) sync(b, m) xrouter(m, x, y)",
+            "sync(a, x) sync(b, m) sync(m, y) syncdrain(a, m)",
+            "sync(a, m) sync(b, m) sync(m, x) lossy(m, y)",
+            "prioritymerger(a, b, m) xrouter(m, x, y)",
+            "sync(a, m) sync(b, m) sync(m, x) fifo<2>(m, y)",
+            "variable(a, m) syncdrain(m, b) xrouter(m, x, y)",
+            "sync(a, m) sync(b, m) filter<\"value % 2 == 0\">(m, x) filter<\"value % 3 == 0\">(m, y)",
+            "transformer<\"value + 0 / (value % 4)\">(a, m) sync(m, x) sync(b, y) syncdrain(m, b)");
+
+    /** The last fails on some items. */
+    private static final List<String> FILTERS = List.of("value % 2 == 0", "value % 5 > 0", "6 / (value % 4) < 6");
+
+    private final SplittableRandom random;
+    private final StringBuilder body = new StringBuilder();
+    private final List<String> ports = new ArrayList<>();
+    private final Map<String, Integer> shards = new TreeMap<>();
+
+    private FoldedScenarios(SplittableRandom random) {
+        this.random = random;
+    }
+
+    static Scenario draw(SplittableRandom random) {
+        return new FoldedScenarios(random).build();
+    }
+
+    private Scenario build() {
+        body.append(CORES.get(random.nextInt(CORES.size())));
+        int coreShards = 1 + random.nextInt(3);
+        List.of("a", "b", "m", "x", "y").forEach(node -> shards.put(node, random.nextInt(coreShards)));
+        int shard = coreShards;
+        // The first leaf then has channels of the core beside its folds.
+        if (random.nextInt(3) == 0) {
+            List.of("a", "b", "m", "x", "y").forEach(node -> shards.put(node, random.nextInt(3) == 0 ? 0 : coreShards));
+        }
+        for (String node : List.of("a", "x", "b", "y")) {
+            if (node.compareTo("m") < 0) {
+                connect(writers(shard, 2), node);
+            } else {
+                connect(node, readers(shard, 2));
+            }
+            shard += random.nextInt(4) == 0 ? 0 : 1;
+        }
+        return Scenario.placed(Scenario.compile("(%s) { %s }".formatted(String.join(", ", ports), body)), shards);
+    }
+
+    /** The way is always cut. */
+    private void connect(String from, String to) {
+        if (Objects.equals(shards.get(from), shards.get(to))) {
+            String between = addNode(0);
+            body.append(" sync(%s, %s) sync(%s, %s)".formatted(from, between, between, to));
+        } else {
+            body.append(" sync(%s, %s)".formatted(from, to));
+        }
+    }
+
+    private String writers(int shard, int levels) {
+        String node = addNode(shard);
+        int branches = levels == 0 ? 0 : random.nextInt(3) + levels - 1;
+        for (int branch = 0; branch < Math.min(2, branches); branch++) {
+            String channel = random.nextBoolean()
+                    ? "sync"
+                    : "filter<\"%s\">".formatted(FILTERS.get(random.nextInt(FILTERS.size())));
+            body.append(" %s(%s, %s)".formatted(channel, writers(shard, levels - 1), node));
+        }
+        if (branches == 0) {
+            ports.add(node);
+        }
+        return node;
+    }
+
+    private String readers(int shard, int levels) {
+        String node = addNode(shard);
+        if (levels == 0 || random.nextInt(levels == 2 ? 5 : 2) == 0) {
+            ports.add(node);
+            return node;
+        }
+        String left = readers(shard, levels - 1);
+        String right = readers(shard, levels - 1);
+        body.append(
+                random.nextBoolean()
+                        ? " xrouter(%s, %s, %s)".formatted(node, left, right)
+                        : " sync(%s, %s) sync(%s, %s)".formatted(node, left, node, right));
+        return node;
+    }
+
+    private String addNode(int shard) {
+        String node = "n" + shards.size();
+        shards.put(node, shard);
+        return node;
+    }
+}

@@ -1,0 +1,265 @@
+package dev.tidelock.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.TracedStep;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Trees of ports that a fragment offers as one end. */
+class FoldsTest {
+    private static final String SIEVE =
+            "(a, b, c, out) { filter<\"value % 5 == 0\">(a, g) filter<\"value.size() < 9\">(b, g) sync(g, out) sync(c, out) }";
+    private static final String SIEVE_PLACES = "a=1 b=1 g=1 c=0 out=0";
+    private static final String SPRAY = "(in, x, y) { sync(in, g) sync(g, x) sync(g, y) }";
+    private static final String SPRAY_PLACES = "in=0 g=1 x=1 y=1";
+
+    @Test
+    void theHubSpendsNoMoreOnAStepWithTenTimesTheReaders() {
+        Hub.Cost small = steadyCost(new Hub(Hub.Shape.SPRAY, 2, 10));
+        Hub.Cost large = steadyCost(new Hub(Hub.Shape.SPRAY, 2, 100));
+
+        assertThat(large.receivedBytes()).isLessThan(small.receivedBytes() * 3 / 2);
+        assertThat(large.allocatedBytes()).isLessThan(small.allocatedBytes() * 3 / 2);
+    }
+
+    @Test
+    void aNewHubIsToldNoMoreAboutTenTimesTheWriters() {
+        assertThat(bytesToNewHub(300)).isLessThan(bytesToNewHub(30) * 3 / 2);
+    }
+
+    @Test
+    void anItemThatAFilterDropsCrossesNoCut() {
+        Lockstep cluster = new Lockstep(SIEVE, SIEVE_PLACES);
+        Service writer = cluster.open("b");
+        Service reader = cluster.open("out");
+        IntStream.range(0, 20).forEach(put -> writer.put(Loads.text(put % 2 == 0 ? 5 : 50_000)));
+        IntStream.range(0, 10).forEach(_ -> reader.take());
+        cluster.run(50);
+
+        assertThat(writer.completions()).isEqualTo(20);
+        assertThat(reader.taken).hasSize(10);
+        assertThat(cluster.count("steps")).isEqualTo(20);
+        assertThat(cluster.count("negotiated_steps")).isEqualTo(10);
+        assertThat(cluster.largestFrameBytes()).isLessThan(50_000);
+    }
+
+    @Test
+    void droppedAndRefusedPutsDoNotBreakTheirClientsPipeline() {
+        Lockstep cluster = new Lockstep(SIEVE, SIEVE_PLACES);
+        cluster.spread(100);
+        Service writer = cluster.open("a");
+        Service reader = cluster.open("out");
+        IntStream.range(0, 100).forEach(put -> writer.put(put == 51 ? Loads.text(4) : Service.item(put)));
+        IntStream.range(0, 20).forEach(_ -> reader.take());
+        cluster.run(250);
+
+        assertThat(writer.completions()).isEqualTo(99);
+        assertThat(writer.hears()).contains("52 refused");
+        assertThat(reader.taken).isEqualTo(items(LongStream.range(0, 20).map(item -> 5 * item)));
+    }
+
+    @Test
+    void aFilterDropsWhileTheHubIsSilent() {
+        Lockstep cluster = new Lockstep(SIEVE, SIEVE_PLACES);
+        cluster.host(0).paused = true;
+        Service writer = cluster.open("a");
+        writer.put(Service.item(1));
+
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void writersInsideAndOutsideAFoldAreServedByAge() {
+        Lockstep cluster = new Lockstep(SIEVE, "a=1 b=1 g=1 c=2 out=0");
+        for (int put = 0; put < 40; put++) {
+            cluster.open(put % 7 == 6 ? "c" : "a", "writer" + put).put(Service.item(5L * put));
+            cluster.run(5);
+        }
+        cluster.elect(0);
+        cluster.run(500);
+        Service reader = cluster.open("out");
+        IntStream.range(0, 40).forEach(_ -> reader.take());
+        cluster.run(50);
+
+        assertThat(reader.taken).isEqualTo(items(LongStream.range(0, 40).map(item -> 5 * item)));
+    }
+
+    @Test
+    void aTakeWithNoTimeToWaitMeetsAFarPutThatWaits() {
+        Lockstep cluster = new Lockstep(SPRAY, SPRAY_PLACES);
+        Service poller = cluster.open("x");
+        cluster.open("in").put(Service.item(7));
+        cluster.open("y").take();
+        cluster.spread(100);
+        poller.poll(0);
+        cluster.run(250);
+
+        assertThat(poller.taken).containsExactly(Service.item(7));
+    }
+
+    @Test
+    void aVerdictOnOneTakeCostsThePatientOnesNoPut() {
+        Lockstep cluster = new Lockstep(SPRAY, SPRAY_PLACES);
+        Service poller = cluster.open("x", "poller");
+        Service writer = cluster.open("in");
+        List<Service> patient = Stream.of("x", "y").map(cluster::open).toList();
+        cluster.spread(40);
+        patient.forEach(reader -> reader.keepOpen(100));
+        cluster.run(100);
+        cluster.run(5000, () -> {
+            poller.poll(0);
+            if (cluster.millis() % 211 == 0) {
+                writer.poll(0);
+            }
+        });
+
+        assertThat(poller.refusals()).isGreaterThan(50);
+        assertThat(writer.completions()).isGreaterThan(20);
+        assertThat(writer.refusals()).isZero();
+        assertThat(cluster.count("aborted_rounds")).isZero();
+    }
+
+    @Test
+    void whyLeadsToThePortInsideAFold() {
+        Lockstep cluster = new Lockstep(SPRAY, SPRAY_PLACES);
+        cluster.open("x").take();
+        cluster.run(50);
+        Explanation.Cause noTake = new Explanation.Cause(Explanation.Kind.NO_TAKE, 1, "y");
+
+        String fold = why(cluster, 0, End.Kind.PUT, "in").causes().getFirst().name();
+        assertThat(why(cluster, 1, End.Kind.TAKE, fold).causes()).containsExactly(noTake);
+        assertThat(why(cluster, 1, End.Kind.TAKE, "x")).isEqualTo(new Explanation(0, List.of(noTake), fold));
+    }
+
+    @Test
+    void aTraceNamesThePortsInsideFolds() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, c, x, y) { filter<\"value > 0\">(a, g) sync(b, g) sync(g, m) sync(c, m) sync(m, h) sync(h, x) sync(h, y) }",
+                "a=1 b=1 g=1 c=3 m=0 h=2 x=2 y=2");
+        List<List<String>> traced = new ArrayList<>();
+        requireNonNull(cluster.host(0).engine.admin().tracers(1))
+                .add(step -> traced.add(
+                        step.uses().stream().map(TracedStep.Use::name).sorted().toList()));
+        Service writer = cluster.open("a");
+        items(LongStream.of(1, 0, 2)).forEach(writer::put);
+        cluster.run(20);
+        cluster.open("b").put(Service.item(3));
+        List<Service> readers = Stream.of("x", "y").map(cluster::open).toList();
+        cluster.run(50, () -> readers.forEach(reader -> reader.keepOpen(3)));
+
+        assertThat(traced)
+                .containsExactlyInAnyOrder(List.of("a", "x", "y"), List.of("a", "x", "y"), List.of("b", "x", "y"));
+        assertThat(cluster.count("folded_needs")).isEqualTo(6);
+    }
+
+    @Test
+    void aCellBesideAFoldKeepsItsRules() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, c, out) { sync(a, g) sync(b, g) sync(g, m) sync(c, m) sync(m, v) variable(v, out) }",
+                "a=1 b=1 g=1 c=2 m=0 v=1 out=1");
+        cluster.open("a").put(Service.item(7));
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(Service.item(7));
+        assertThat(cluster.count("folded_needs")).isPositive();
+    }
+
+    @Test
+    void aSlowFiltersVerdictDoesNotFallOnTheNextPutWithThatSeq() {
+        Lockstep cluster = new Lockstep(SIEVE, SIEVE_PLACES);
+        cluster.host(1).jobsHeld = true;
+        cluster.host(1).nanosPerReading = 10 * Clock.MILLISECOND;
+        Service gone = cluster.open("b");
+        gone.put(Loads.text(500_000));
+        cluster.runUntil(50, () -> cluster.count("searches_aside") == 1);
+        cluster.resume("b", "b-client").put(Loads.text(5));
+        cluster.host(1).jobsHeld = false;
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(Loads.text(5));
+    }
+
+    @Test
+    void aRoundInDoubtHoldsUpNoOtherPortOfItsFold() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, c, d, near, far) { sync(a, g) sync(b, g) sync(g, m) xrouter(m, near, r) sync(r, far) sync(c, far) sync(d, far) }",
+                "a=2 b=2 g=2 m=1 near=1 r=1 far=0 c=3 d=4");
+        cluster.open("far").take();
+        Service inDoubt = cluster.open("a");
+        inDoubt.put(Service.item(1));
+        cluster.runUntil(100, () -> cluster.count("folded_needs") == 1);
+        cluster.host(0).paused = true;
+        cluster.open("b").put(Service.item(2));
+        Service reader = cluster.open("near");
+        reader.take();
+        cluster.run(3000);
+
+        assertThat(reader.taken).containsExactly(Service.item(2));
+        assertThat(inDoubt.completions()).isZero();
+    }
+
+    @Test
+    void aPollerDoesNotHideItsPoolFromARouter() {
+        Lockstep cluster = new Lockstep(
+                "(in, x, y, rival) { xrouter(in, r, rival) sync(r, g) sync(g, x) sync(g, y) }",
+                "in=0 r=0 rival=0 g=1 x=1 y=1");
+        Service poller = cluster.open("x", "poller");
+        AtomicLong polls = new AtomicLong();
+        Service writer = cluster.open("in");
+        List<Service> patient = Stream.of("x", "y", "rival").map(cluster::open).toList();
+        cluster.spread(40);
+        patient.forEach(reader -> reader.keepOpen(100));
+        cluster.run(5000, () -> {
+            poller.session.take(polls.incrementAndGet(), 0);
+            if (cluster.millis() % 211 == 0) {
+                writer.keepOpen(1);
+            }
+        });
+
+        assertThat(writer.completions()).isGreaterThan(20);
+        assertThat(patient.get(1).completions()).isGreaterThan(writer.completions() / 3);
+    }
+
+    private static Explanation why(Lockstep cluster, int shard, End.Kind kind, String name) {
+        List<Explanation> answers = new ArrayList<>();
+        cluster.host(shard).engine.admin().why(1, 0, shard, kind, name, answers::add);
+        cluster.run(5);
+        return answers.getFirst();
+    }
+
+    private static Hub.Cost steadyCost(Hub hub) {
+        var _ = hub.run(30);
+        Hub.Cost cost = hub.run(30);
+        assertThat(hub.cluster.count("steps")).isGreaterThan(50);
+        return cost;
+    }
+
+    private static long bytesToNewHub(int writersInAGroup) {
+        Lockstep cluster = new Hub(Hub.Shape.DELTA, 2, writersInAGroup).cluster;
+        cluster.elect(0);
+        Service reader = cluster.open("hub");
+        reader.take();
+        cluster.open("p[1][1]").put(Service.item(1));
+        cluster.run(500);
+        assertThat(reader.taken).hasSize(1);
+        return cluster.host(0).receivedBytes;
+    }
+
+    private static List<Value> items(LongStream numbers) {
+        return numbers.mapToObj(Service::item).toList();
+    }
+}
