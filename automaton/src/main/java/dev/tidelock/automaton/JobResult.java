@@ -36,11 +36,11 @@ public record JobResult(
 
     /** Names one attempt at one job. The serial is unique in the cluster, so no other buffer or later deployment honours it. */
     public record Ticket(long job, long serial) {
-        private static final Pattern FORM = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})");
+        private static final Pattern FORM = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-\\d{1,18})?");
 
-        @Override
-        public String toString() {
-            return job + "-" + HexFormat.of().toHexDigits(serial);
+        /** It ends with the lease, which tells a worker how often to renew. */
+        public String text(long leaseMillis) {
+            return job + "-" + HexFormat.of().toHexDigits(serial) + "-" + leaseMillis;
         }
     }
 
@@ -50,6 +50,17 @@ public record JobResult(
             return parse(item);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether the item is one that {@code work} gave, so that its buffer still has the job. */
+    public static boolean isLeasedJob(Value item) {
+        try {
+            Map<String, Value> fields = fields(item);
+            var _ = ticket(fields.getOrDefault("ticket", Value.NULL));
+            return fields.containsKey("job");
+        } catch (IOException notAJob) {
+            return false;
         }
     }
 

@@ -94,7 +94,7 @@ final class Session implements Link.Listener {
                 .setPort(port)
                 .setClient(options.client())
                 .setResume(resumes())
-                .setAcceptsFeeds(!puts && !options.shared())
+                .setAcceptsFeeds(!puts && options.acceptsFeeds())
                 .setNear(servers.options().addresses().get(0))
                 .build();
         link = new Link(servers, open, this);

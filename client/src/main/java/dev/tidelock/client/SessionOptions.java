@@ -15,6 +15,8 @@ public record SessionOptions(
         String client, boolean forgetOnClose, long firstSeq, int window, boolean shared, boolean random) {
     public static final int MAX_WINDOW = 32_768;
 
+    private static final String EPHEMERAL_PREFIX = "tmp-ephemeral-";
+
     public SessionOptions {
         if (client.isEmpty()) {
             throw new IllegalArgumentException("a client's name cannot be empty");
@@ -63,6 +65,16 @@ public record SessionOptions(
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
     public SessionOptions keepingOutcomes() {
         return new SessionOptions(client, false, firstSeq, window, true, random);
+    }
+
+    /** A worker's name, which the cluster erases by itself once the session is gone. */
+    static SessionOptions ephemeral() {
+        return throwaway(EPHEMERAL_PREFIX + UUID.randomUUID());
+    }
+
+    /** A worker's handlers would idle while a follower catches up. */
+    boolean acceptsFeeds() {
+        return !shared && !client.startsWith(EPHEMERAL_PREFIX);
     }
 
     SessionOptions forOneSession() {

@@ -77,6 +77,27 @@ public final class Tidelock implements AutoCloseable {
         return openAsync(port, options, false, PortReader::new);
     }
 
+    /**
+     * Starts a worker on the {@code work} and {@code result} ports of a {@code jobs} buffer. It runs up to {@code concurrency}
+     * handlers at once, and needs no name.
+     */
+    public Worker worker(String work, String result, int concurrency, Worker.Handler handler) {
+        if (concurrency < 1 || concurrency > Worker.MAX_CONCURRENCY) {
+            throw new IllegalArgumentException(
+                    "the concurrency must be from 1 to " + Worker.MAX_CONCURRENCY + ", not " + concurrency);
+        }
+        PortWriter writer = writer(result, SessionOptions.ephemeral());
+        try {
+            PortReader reader = reader(work, SessionOptions.ephemeral());
+            Worker worker = new Worker(this, servers.loop(), reader, writer, concurrency, handler);
+            worker.start();
+            return worker;
+        } catch (TidelockException e) {
+            var unused = writer.closeAsync();
+            throw e;
+        }
+    }
+
     public AdminClient admin() {
         return new AdminClient(servers);
     }

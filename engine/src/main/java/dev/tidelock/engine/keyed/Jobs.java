@@ -327,8 +327,9 @@ final class Jobs implements Kind {
                 boolean stored = oldest != null && !passedOver.remove(job);
                 save(job, State.OFFERED, stored ? itemsOf(job).size() : 0, stored ? List.of() : List.of(value));
                 offered.add(job);
-                work.add(new JsonText("{\"ticket\":\"" + new JobResult.Ticket(job.id, job.serial) + "\",\"attempt\":"
-                                + (job.attempts + 1) + ",\"job\":")
+                work.add(new JsonText("{\"ticket\":\""
+                                + new JobResult.Ticket(job.id, job.serial).text(definition.leaseMillis())
+                                + "\",\"attempt\":" + (job.attempts + 1) + ",\"job\":")
                         .item(value)
                         .close());
             } else {

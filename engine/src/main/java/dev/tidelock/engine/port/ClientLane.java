@@ -79,6 +79,7 @@ public final class ClientLane extends Lane {
             // The host, which says when outcomes are many, is attached only after this.
             part.context.sweeping.add(kept::watch);
         }
+        port.ephemeral.review(this);
         forgetIfBlank();
     }
 
@@ -122,11 +123,13 @@ public final class ClientLane extends Lane {
 
     void join(PortSession session) {
         sessions.add(session);
+        port.ephemeral.review(this);
         noteSign();
     }
 
     void leave(PortSession session) {
         sessions.remove(session);
+        port.ephemeral.review(this);
         noteSign();
         forgetIfBlank();
     }

@@ -109,7 +109,8 @@ final class Generations {
             begin(lane, shown == ANY_GENERATION ? unique() : shown, 1);
             return true;
         }
-        boolean pinning = pins(opening, current);
+        // An ephemeral name may be erased behind its session, which must then hear so.
+        boolean pinning = pins(opening, current) || (opening.kind().isStream() && EphemeralNames.isEphemeral(lane));
         // A generation of its own ends with its ledger, whatever else the port remembers of the name.
         long joined = pinning && current == FIRST_GENERATION ? -(unique() | 1) : current;
         long pins = stored.pins(lane.id);
@@ -122,9 +123,11 @@ final class Generations {
         return stored.of(lane.id);
     }
 
-    /** The client is about to be erased at its own wish. */
+    /** The client is about to be erased at its own wish. An ephemeral one's generation ends with its ledger, and needs no tombstone. */
     void end(ClientLane lane) {
-        begin(lane, -unique(), 0);
+        if (!EphemeralNames.isEphemeral(lane)) {
+            begin(lane, -unique(), 0);
+        }
     }
 
     /** The lane is about to go. */

@@ -46,7 +46,7 @@ final class KeptOutcomes extends Occupant.Paged {
     public long evict() {
         evicted = true;
         watch();
-        return sealing().isWorthAFile(lane.ledger) ? heapBytes() : 0;
+        return sealing().isWorthAFile(lane.ledger) && !EphemeralNames.isEphemeral(lane) ? heapBytes() : 0;
     }
 
     void watch() {
@@ -95,6 +95,7 @@ final class KeptOutcomes extends Occupant.Paged {
     /** Answers that wait for a slow client keep their items in the heap, sealed or not. On a nearly full disk, the limits of memory hold the client back. */
     private boolean maySeal() {
         return lane.part.isRunning()
+                && !EphemeralNames.isEphemeral(lane)
                 && !lane.part.backlog.isTooMuchForDisk(lane.ledger.sealedBytes())
                 && lane.sessions.stream().noneMatch(PortSession::isCongested);
     }

@@ -36,6 +36,7 @@ public final class PortEnd extends OwnEnd {
     private boolean savesForSuccessor;
 
     final Generations generations;
+    final EphemeralNames ephemeral = new EphemeralNames();
 
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
@@ -106,6 +107,7 @@ public final class PortEnd extends OwnEnd {
     @Nullable
     ClientLane laneOf(String client) {
         if (!clients.containsKey(client)) {
+            ephemeral.makeRoom(this);
             if (whyClosedToNewClients() != null) {
                 return null;
             }
@@ -122,6 +124,7 @@ public final class PortEnd extends OwnEnd {
 
     void forget(ClientLane lane) {
         generations.keep(lane);
+        ephemeral.remove(lane);
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);

@@ -86,7 +86,7 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
     }
 
     /** The form of a ticket, with its quotation marks. */
-    public static final Pattern TICKET = Pattern.compile("\"[0-9]{1,18}-[0-9a-f]{16}\"");
+    public static final Pattern TICKET = Pattern.compile("\"[0-9]{1,18}-[0-9a-f]{16}(?:-[0-9]{1,18})?\"");
 
     final Primitive.Keyed buffer;
 

@@ -1,0 +1,44 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Worker}'s session on one port, which is replaced under a new name when it ends. Owned by the connection's loop. */
+final class Reopening<S extends PortSession> {
+    private final Function<String, CompletableFuture<S>> open;
+    private S session;
+    private @Nullable CompletableFuture<S> next;
+
+    Reopening(S session, Function<String, CompletableFuture<S>> open) {
+        this.session = session;
+        this.open = open;
+    }
+
+    /** It has no room while it awaits its replacement. */
+    S session() {
+        return session;
+    }
+
+    /** To be called at each tick. Throws if trying again cannot help. */
+    void keepOpen() {
+        CompletableFuture<S> opening = next;
+        if (opening == null) {
+            next = session.isOpen() ? null : open.apply(session.port());
+        } else if (opening.isDone()) {
+            next = null;
+            try {
+                session = Futures.awaitUninterruptibly(opening);
+            } catch (TidelockException e) {
+                if (e.code() != Code.UNREACHABLE && e.code() != Code.TOO_MANY) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    CompletableFuture<Void> close() {
+        return next == null || next.cancel(false) ? session.closeAsync() : next.thenCompose(PortSession::closeAsync);
+    }
+}

@@ -1,0 +1,257 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.TidelockException.Code;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a handler on the jobs of a {@code jobs} buffer, until it is closed. {@link Tidelock#worker} starts one.
+ *
+ * <p>It has one take outstanding for each idle handler, so no job waits here. It renews the leases of running jobs, and reports what
+ * each handler returns or throws. It keeps nothing that matters: the buffer gives a job again if no report comes, and ignores a second.
+ * So a take is acknowledged at once, and a session that ends is replaced. All but the handlers runs on the connection's loop.
+ */
+public final class Worker implements AutoCloseable {
+    public static final int MAX_CONCURRENCY = 8_192;
+
+    private static final int CLOSE_TICKS = Loop.ticks(5_000);
+
+    /** Does one job. It may block, and runs on as many threads at once as the worker's concurrency. */
+    @FunctionalInterface
+    public interface Handler {
+        /** Returns the job's result, which is JSON. Whatever it throws fails this attempt. */
+        @Nullable
+        Payload handle(Job job) throws Exception;
+    }
+
+    private enum Kind {
+        RESULT,
+        RENEWAL,
+        /** Says why another report was not taken. */
+        EXPLANATION
+    }
+
+    private final Loop loop;
+    private final Handler handler;
+    private final int concurrency;
+    private final Reopening<PortReader> work;
+    private final Reopening<PortWriter> results;
+    private final Callback taker = new Taker();
+    private final Runnable ticker = this::tick;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    // Handlers' threads use these two as well.
+    private final Queue<Report> finished = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean advanceIsDue = new AtomicBoolean();
+
+    private final Set<Lease> running = new HashSet<>();
+    private final Queue<Report> unsent = new ArrayDeque<>();
+    private int unanswered;
+    private int takes;
+    private boolean closing;
+    private boolean stopped;
+    private int ticksSinceLastHandler;
+    private @Nullable TidelockException failure;
+
+    Worker(Tidelock cluster, Loop loop, PortReader reader, PortWriter writer, int concurrency, Handler handler) {
+        this.loop = loop;
+        this.handler = handler;
+        this.concurrency = concurrency;
+        work = new Reopening<>(reader, port -> cluster.readerAsync(port, SessionOptions.ephemeral()));
+        results = new Reopening<>(writer, port -> cluster.writerAsync(port, SessionOptions.ephemeral()));
+    }
+
+    void start() {
+        loop.executor().execute(() -> loop.addTicker(ticker));
+        advanceSoon();
+    }
+
+    /**
+     * Waits until the worker has been closed.
+     *
+     * @throws TidelockException if it stopped by itself, as when its connector is undeployed. It outlasts any outage.
+     */
+    public void await() {
+        Futures.await(ended);
+    }
+
+    /** Stops taking, waits for the handlers that run, and then up to five seconds for their reports to be saved. */
+    @Override
+    public void close() {
+        Futures.await(closeAsync());
+    }
+
+    /** The form for a handler, which cannot wait for itself. */
+    public CompletableFuture<Void> closeAsync() {
+        loop.executor().execute(this::stopTaking);
+        return Futures.offLoop(ended.exceptionally(toldByAwait -> null), Futures.POOL);
+    }
+
+    private void stopTaking() {
+        closing = true;
+        work.session().cancel();
+        advanceSoon();
+    }
+
+    private void fail(TidelockException error) {
+        if (!closing) {
+            failure = error;
+            stopTaking();
+        }
+    }
+
+    private void tick() {
+        try {
+            results.keepOpen();
+            if (!closing) {
+                work.keepOpen();
+            }
+        } catch (TidelockException e) {
+            fail(e);
+        }
+        long nowNanos = System.nanoTime();
+        for (Lease lease : running) {
+            if (lease.isRenewalDue(nowNanos)) {
+                unsent.add(new Report(lease, Kind.RENEWAL, lease.renewal(nowNanos)));
+            }
+        }
+        ticksSinceLastHandler = closing && running.isEmpty() ? ticksSinceLastHandler + 1 : 0;
+        advance();
+    }
+
+    private void advanceSoon() {
+        if (!advanceIsDue.get() && !advanceIsDue.getAndSet(true)) {
+            loop.executor().execute(this::advance);
+        }
+    }
+
+    private void advance() {
+        advanceIsDue.set(false);
+        if (stopped) {
+            return;
+        }
+        for (Report report; (report = finished.poll()) != null; ) {
+            running.remove(report.lease);
+            unsent.add(report);
+        }
+        try {
+            report();
+            take();
+        } catch (TidelockException connectionClosed) {
+            fail(connectionClosed);
+        }
+        if (closing && (takes + running.size() + unreported() == 0 || ticksSinceLastHandler > CLOSE_TICKS)) {
+            stop();
+        }
+    }
+
+    private void report() {
+        while (!unsent.isEmpty() && results.session().room() > 0) {
+            Report report = unsent.remove();
+            results.session().put(report.json, null, report);
+            unanswered++;
+        }
+    }
+
+    /** Reports that pile up stop the taking, since their leases are running out. */
+    private void take() {
+        int busy = running.size() + Math.max(0, unreported() - concurrency);
+        int wanted = Math.min(concurrency - busy - takes, work.session().room());
+        if (wanted > 0 && !closing) {
+            work.session().take(wanted, null, taker);
+            takes += wanted;
+        }
+    }
+
+    private int unreported() {
+        return unsent.size() + unanswered;
+    }
+
+    private void stop() {
+        stopped = true;
+        loop.removeTicker(ticker);
+        TidelockException cause = failure;
+        var unused = CompletableFuture.allOf(work.close(), results.close())
+                .handle((nothing, error) -> cause == null ? ended.complete(null) : ended.completeExceptionally(cause));
+    }
+
+    private void run(Lease lease) {
+        try {
+            finished.add(new Report(lease, Kind.RESULT, lease.success(handler.handle(lease.job))));
+        } catch (Throwable error) {
+            finished.add(new Report(lease, Kind.RESULT, lease.failure(error)));
+        }
+        advanceSoon();
+    }
+
+    private final class Taker implements Callback {
+        @Override
+        public void onOutcome(Outcome outcome) {
+            takes--;
+            if (!(outcome instanceof Outcome.Completed taken)) {
+                return;
+            }
+            PortReader reader = work.session();
+            Lease lease = Lease.of(taken.item());
+            if (lease == null) {
+                fail(new TidelockException(
+                        Code.BAD_REQUEST,
+                        reader.port()
+                                + " is not the work of a jobs buffer. To get back what was taken, run: tidelock collect "
+                                + reader.port() + " --client " + reader.client()));
+                return;
+            }
+            reader.acknowledge(taken.seq());
+            running.add(lease);
+            Futures.POOL.execute(() -> run(lease));
+        }
+
+        @Override
+        public void onError(long seq, TidelockException error) {
+            takes--;
+        }
+    }
+
+    private final class Report implements Callback {
+        final Lease lease;
+        final Kind kind;
+        final Payload json;
+
+        Report(Lease lease, Kind kind, Payload json) {
+            this.lease = lease;
+            this.kind = kind;
+            this.json = json;
+        }
+
+        @Override
+        public void onOutcome(Outcome outcome) {
+            settle(outcome instanceof Outcome.Refused refused ? refused.reason() : null);
+        }
+
+        @Override
+        public void onError(long seq, TidelockException error) {
+            if (error.code() == Code.BAD_REQUEST || error.code() == Code.TOO_LARGE) {
+                settle(error.getMessage());
+            } else {
+                unanswered--;
+                unsent.add(this);
+            }
+        }
+
+        private void settle(@Nullable String refusal) {
+            unanswered--;
+            if (kind == Kind.RENEWAL) {
+                lease.renewing = false;
+            } else if (refusal != null && kind != Kind.EXPLANATION) {
+                unsent.add(new Report(lease, Kind.EXPLANATION, lease.failure("the report was refused: " + refusal, 0)));
+            }
+            advanceSoon();
+        }
+    }
+}

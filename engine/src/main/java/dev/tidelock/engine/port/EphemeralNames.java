@@ -1,0 +1,74 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.automaton.JobResult;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Operation;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/**
+ * Erases one port's workers that are gone. {@link ClientLane} tells it when a session comes or goes.
+ *
+ * <p>A name is ephemeral by its prefix, so every leader and every later deployment knows it. Its outcomes may be dropped only
+ * because the buffer still has each job that it leased. A name that holds any other item stays, for {@code collect}. Its outcomes
+ * are never sealed, so that they can be told apart here.
+ */
+final class EphemeralNames {
+    private static final String PREFIX = "tmp-ephemeral-";
+
+    /** A worker that reconnects in this time still gets the jobs that were on their way, which would otherwise wait out their leases. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Those without a session, the longest absent first. */
+    private final SequencedMap<ClientLane, Timers.Timer> absent = new LinkedHashMap<>(0);
+
+    static boolean isEphemeral(ClientLane lane) {
+        return lane.ledger.client().startsWith(PREFIX);
+    }
+
+    /** The lane's grace runs afresh from now if it has no session. */
+    void review(ClientLane lane) {
+        if (isEphemeral(lane)) {
+            remove(lane);
+            if (lane.sessions.isEmpty()) {
+                absent.put(lane, lane.part.context.timers.after(GRACE_NANOS, () -> expire(lane)));
+            }
+        }
+    }
+
+    void remove(ClientLane lane) {
+        Timers.Timer grace = absent.remove(lane);
+        if (grace != null) {
+            grace.cancel();
+        }
+    }
+
+    /** No absent worker keeps a new client out. */
+    void makeRoom(PortEnd port) {
+        while (!absent.isEmpty() && port.whyClosedToNewClients() != null) {
+            expire(absent.firstEntry().getKey());
+        }
+    }
+
+    private void expire(ClientLane lane) {
+        remove(lane);
+        lane.whenErasable(() -> {
+            boolean stillGone = lane.sessions.isEmpty() && !absent.containsKey(lane);
+            if (stillGone && lane.part.isOpen() && lane.port.lane(lane.id) == lane && holdsNothingOfValue(lane)) {
+                lane.forget();
+            }
+        });
+    }
+
+    private static boolean holdsNothingOfValue(ClientLane lane) {
+        Ledger ledger = lane.ledger;
+        return lane.port.operation() == Operation.PUT
+                || LongStream.range(ledger.done() + 1, ledger.nextSeq())
+                        .allMatch(seq -> ledger.find(seq) instanceof Effect.Use take
+                                && (take.value() == null || JobResult.isLeasedJob(take.value())));
+    }
+}
