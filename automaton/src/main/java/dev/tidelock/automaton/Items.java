@@ -1,5 +1,7 @@
 package dev.tidelock.automaton;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,6 +11,7 @@ import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.JsonParsers;
+import dev.tidelock.model.JsonScanner;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -35,6 +39,9 @@ final class Items {
 
     private static final int MAX_RESULT_BYTES = 1 << 20;
     private static final int MAX_KEPT_CHARACTERS = 64;
+
+    /** So many always fit a {@code long}. */
+    private static final int SAFE_DIGITS = 18;
 
     private static final int CHARACTERS_PER_VALUE = 32;
     private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
@@ -139,11 +146,49 @@ final class Items {
         if (item.opaque()) {
             throw new IOException(OPAQUE);
         }
-        return PARSERS.of(item.bytes().toByteArray());
+        return PARSERS.of(item.array());
+    }
+
+    private static @Nullable Object scan(Value item, String name) throws IOException {
+        if (item.opaque()) {
+            throw new IOException(OPAQUE);
+        }
+        byte[] text = item.array();
+        int start = JsonScanner.findField(text, name.getBytes(UTF_8));
+        return switch (start) {
+            case JsonScanner.ABSENT -> null;
+            case JsonScanner.NOT_PLAIN -> parseField(item, name);
+            default -> plainValue(text, start, JsonScanner.endOfValue(text, start));
+        };
+    }
+
+    /** What filters mostly compare needs no parser: truth values, whole numbers, and strings without escapes. */
+    private static Object plainValue(byte[] text, int start, int end) throws IOException {
+        if (text[start] == 't' || text[start] == 'f') {
+            return text[start] == 't';
+        }
+        if (text[start] == '"') {
+            String raw = new String(text, start + 1, end - start - 2, UTF_8);
+            if (raw.indexOf('\\') < 0) {
+                return raw;
+            }
+        }
+        long whole = 0;
+        int at = start;
+        for (; at < Math.min(end, start + SAFE_DIGITS) && text[at] >= '0' && text[at] <= '9'; at++) {
+            whole = 10 * whole + text[at] - '0';
+        }
+        if (at == end) {
+            return whole;
+        }
+        try (JsonParser parser = PARSERS.of(Arrays.copyOfRange(text, start, end))) {
+            parser.nextToken();
+            return read(parser).root();
+        }
     }
 
     /** Reads to the end, because of a repeated name the last counts. */
-    private static @Nullable Object scan(Value item, String name) throws IOException {
+    private static @Nullable Object parseField(Value item, String name) throws IOException {
         Object content = null;
         try (JsonParser parser = parser(item)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {

@@ -18,7 +18,7 @@ public final class Value {
         NULL.markShared();
     }
 
-    /** This object, its {@link ByteString} and the header of its array. */
+    /** This object, the header of its array, and perhaps a {@link ByteString} between them. */
     private static final int OVERHEAD_BYTES = 64;
 
     /** The collector gives a large array whole regions of the heap, which can double its cost. */
@@ -31,7 +31,7 @@ public final class Value {
 
     private record Stowed(Supplier<ByteString> source) {}
 
-    /** The bytes, or a {@link Stowed}. A thread that still sees the former is none the worse. */
+    /** An array of its own, a {@link ByteString}, or a {@link Stowed}. A thread that has yet to see it stowed is none the worse. */
     private Object content;
 
     private final boolean opaque;
@@ -44,19 +44,23 @@ public final class Value {
     private boolean shared;
 
     public Value(ByteString bytes, boolean opaque) {
-        this.content = bytes;
+        this(bytes, bytes.size(), opaque);
+    }
+
+    private Value(Object content, int size, boolean opaque) {
+        this.content = content;
         this.opaque = opaque;
-        this.size = bytes.size();
+        this.size = size;
     }
 
     /** For bytes that lie in a record or a frame, which one item in a buffer would otherwise keep alive. */
     public static Value copyOf(ByteString bytes, boolean opaque) {
-        return new Value(bytes.size() < LARGE_BYTES ? copy(bytes) : inPieces(bytes), opaque);
+        return new Value(bytes.size() < LARGE_BYTES ? bytes.toByteArray() : inPieces(bytes), bytes.size(), opaque);
     }
 
     /** For bytes with an array of their own. It is copied only if the value would take far more than {@link #heapBytes}. */
     public static Value toKeep(ByteString bytes, boolean opaque) {
-        return new Value(bytes.size() < LARGE_BYTES ? bytes : inPieces(bytes), opaque);
+        return new Value(bytes.size() < LARGE_BYTES ? BackingArray.of(bytes) : inPieces(bytes), bytes.size(), opaque);
     }
 
     /** Wraps text that the caller knows to be valid JSON. */
@@ -67,7 +71,15 @@ public final class Value {
 
     public ByteString bytes() {
         Object now = content;
+        if (now instanceof byte[] array) {
+            return UnsafeByteOperations.unsafeWrap(array);
+        }
         return now instanceof Stowed stowed ? stowed.source().get() : (ByteString) now;
+    }
+
+    /** The bytes, which must not be changed. They are not copied if it came from a client, a record or a frame, and is not large. */
+    public byte[] array() {
+        return content instanceof byte[] array ? array : bytes().toByteArray();
     }
 
     /** Lets go of the bytes. From now on they are fetched from the source each time. */
@@ -110,9 +122,7 @@ public final class Value {
     /** A hash of the content that is never 0. It is stored, so it must not change between releases. */
     public long fingerprint() {
         if (fingerprint == 0) {
-            long hash = Hashing.farmHashFingerprint64()
-                    .hashBytes(bytes().toByteArray())
-                    .asLong();
+            long hash = Hashing.farmHashFingerprint64().hashBytes(array()).asLong();
             fingerprint = (opaque ? ~hash : hash) | 1;
         }
         return fingerprint;

@@ -9,6 +9,7 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
+import dev.tidelock.model.JsonScanner;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import java.util.ArrayList;
@@ -179,26 +180,27 @@ public final class Batch {
     }
 
     private @Nullable Value admit(long seq, ByteString content, boolean opaque) {
-        Error fault = fault(content, opaque);
-        if (fault != null) {
-            rejected.add(
-                    NotCompleted.newBuilder().setSeq(seq).setRejected(fault).build());
+        if (content.size() > Limits.VALUE_BYTES) {
+            reject(
+                    seq,
+                    Failure.TOO_LARGE.error(
+                            "the value has " + content.size() + " bytes; the limit is " + Limits.VALUE_BYTES));
             return null;
         }
         var value = Value.toKeep(content, opaque);
+        String fault = opaque || JsonScanner.isPlain(value.array()) ? null : JsonText.fault(content);
+        if (fault != null) {
+            reject(seq, Failure.BAD_REQUEST.error("the value is not JSON: " + fault));
+            return null;
+        }
         // The value keeps its fingerprint, which spares the shard's thread the hashing.
         var _ = value.fingerprint();
         bytes += content.size();
         return value;
     }
 
-    private static @Nullable Error fault(ByteString content, boolean opaque) {
-        if (content.size() > Limits.VALUE_BYTES) {
-            return Failure.TOO_LARGE.error(
-                    "the value has " + content.size() + " bytes; the limit is " + Limits.VALUE_BYTES);
-        }
-        String fault = opaque ? null : JsonText.fault(content);
-        return fault == null ? null : Failure.BAD_REQUEST.error("the value is not JSON: " + fault);
+    private void reject(long seq, Error fault) {
+        rejected.add(NotCompleted.newBuilder().setSeq(seq).setRejected(fault).build());
     }
 
     private static long requireRun(long firstSeq, long count) {
