@@ -1,6 +1,7 @@
 package dev.tidelock.automaton;
 
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Value;
 import java.util.List;
 
 /**
@@ -51,6 +52,13 @@ public interface Automaton {
      * the back of their queues.
      */
     void accept();
+
+    /**
+     * Whether the step that {@link #next} has just found would be found again, with that item in place of its own, if its ends stayed
+     * ready and no other end changed. If so, its first use is its only source, and its other uses are sinks that get the item unchanged.
+     * It may say no when in doubt. It reads the item with no limit of time, so the caller bounds the item's size.
+     */
+    boolean repeatsWith(Value item);
 
     /** Explains other ends. Any thread may do so at any time. */
     List<Obstacle> explain(int end, Ends seen, Patience patience);

@@ -36,6 +36,10 @@ final class SearchAutomaton implements Automaton {
     private final @Nullable Judge judge;
     private final @Nullable Overruled overruled;
     private final @Nullable StepCache cache;
+
+    /** The ends of the last step, if it came from the cache and no other seed competed with it. */
+    private int @Nullable [] unrivalled;
+
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
     private @Nullable Sieves sieves;
@@ -75,6 +79,7 @@ final class SearchAutomaton implements Automaton {
     @Override
     public boolean next(Step step, Ends others, Patience patience) {
         seen.ends = others;
+        unrivalled = null;
         OversizeSteps passedOver = oversize;
         if (passedOver != null && passedOver.mayFit(step)) {
             oversize = null;
@@ -105,6 +110,11 @@ final class SearchAutomaton implements Automaton {
         OversizeSteps passedOver = oversize;
         Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);
         return size == null ? new Explainer(circuit, others).explain(end, patience) : List.of(size);
+    }
+
+    @Override
+    public boolean repeatsWith(Value item) {
+        return cache != null && unrivalled != null && Arrays.equals(unrivalled, cache.endsReached(unrivalled[0], item));
     }
 
     private Explainer explainer() {
@@ -182,7 +192,9 @@ final class SearchAutomaton implements Automaton {
     }
 
     private boolean recallOrSearch(StepCache known, int seed, Step step) {
-        if (known.recall(seed, step)) {
+        int[] recalled = known.recall(seed, step);
+        if (recalled != null) {
+            unrivalled = seeds.firstSince() == Ages.NEVER ? recalled : null;
             // Of all that a search would colour, only the source has a turn to lose.
             search.reset();
             search.colouring.setMode(seed, 0, Causes.NONE);

@@ -55,31 +55,34 @@ final class StepCache {
         constants.asMap().forEach((field, compared) -> fields.put(field, new FieldClasses(field, compared)));
     }
 
-    /** Describes the step of the origin's oldest item, or returns false if that is not known or one of its sinks is not ready. */
-    boolean recall(int origin, Step step) {
-        Node node = origin < circuit.ends ? roots[origin] : null;
-        Value item = node == null ? null : view.item(origin, 0);
-        if (item == null) {
-            return false;
-        }
-        while (node instanceof Branch branch) {
-            int found = classify(branch.classes(), item);
-            node = found == FieldClasses.NONE ? null : branch.children()[found];
-        }
-        if (!(node instanceof Leaf(int[] ends))) {
-            return false;
+    /** Describes the step of the origin's oldest item, and returns its ends. Null if it is not known, or one of its sinks is not ready. */
+    int @Nullable [] recall(int origin, Step step) {
+        Value item = origin < circuit.ends && roots[origin] != null ? view.item(origin, 0) : null;
+        int[] ends = item == null ? null : endsReached(origin, item);
+        if (ends == null) {
+            return null;
         }
         effort.spend(ends.length);
         for (int end : ends) {
             if (!view.usable(end)) {
-                return false;
+                return null;
             }
         }
         step.clear();
         for (int end : ends) {
             step.use(end, 0, item);
         }
-        return true;
+        return ends;
+    }
+
+    /** The origin, and then the sinks that the item reaches from it. Null if they are not known. */
+    int @Nullable [] endsReached(int origin, Value item) {
+        Node node = roots[origin];
+        while (node instanceof Branch branch) {
+            int found = classify(branch.classes(), item);
+            node = found == FieldClasses.NONE ? null : branch.children()[found];
+        }
+        return node instanceof Leaf(int[] ends) ? ends : null;
     }
 
     /** Takes a step that the search has just found from the origin, and keeps it if it is of the kind. */

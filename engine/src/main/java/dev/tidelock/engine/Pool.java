@@ -69,6 +69,11 @@ public final class Pool {
         return Math.min(usedBytes, usedBytes + moreBytes + mustStayFree - limitBytes);
     }
 
+    /** Such a holder can grow by at least so much, and still be allowed more. Each byte is used, and keeps nine more free at most. */
+    public long roomBytes(long ownerBytes, long heldBytes) {
+        return -shortfallBytes(ownerBytes, heldBytes, 0) / 10;
+    }
+
     public void watch(Evictable holder) {
         watched.add(holder);
     }

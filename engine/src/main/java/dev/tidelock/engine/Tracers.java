@@ -40,8 +40,8 @@ public final class Tracers {
         return steps.get();
     }
 
-    public void countStep() {
-        steps.setRelease(steps.getPlain() + 1);
+    public void countSteps(int count) {
+        steps.setRelease(steps.getPlain() + count);
     }
 
     public void tell(TracedStep step) {

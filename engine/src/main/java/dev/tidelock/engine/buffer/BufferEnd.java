@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
@@ -447,10 +448,36 @@ public final class BufferEnd extends OwnEnd {
         needMet();
         if (coupling != null) {
             coupling.used(use.stepId());
-        } else if (twin != null) {
+        } else {
+            tellOtherEnd(1);
+        }
+    }
+
+    @Override
+    public void applied(Lane used, Effect.Run run, long itemBytes) {
+        weigh();
+        super.applied(used, run, itemBytes);
+        needMet();
+        tellOtherEnd(run.count());
+    }
+
+    /** A step here may enable a rival at a twin in the same region. An item of a chunk is logged as a reference. */
+    @Override
+    public long runBytes() {
+        if (coupling != null || (twin != null && twin.region.equals(region))) {
+            return 0;
+        }
+        if (kind() == End.Kind.POP) {
+            return store.items().hasChunks() ? 0 : Long.MAX_VALUE;
+        }
+        return requireNonNull(weight).roomBytes();
+    }
+
+    private void tellOtherEnd(int steps) {
+        if (twin != null) {
             twin.lane.refresh();
             if (kind() == End.Kind.POP) {
-                twin.noteFreed(1);
+                twin.noteFreed(steps);
             }
         } else if (half != null) {
             half.changed();
@@ -493,6 +520,14 @@ public final class BufferEnd extends OwnEnd {
         @Override
         protected boolean hasRoom() {
             return hasMemory() && storageLimit() == null;
+        }
+
+        @Override
+        public long roomBytes() {
+            return Longs.min(
+                    super.roomBytes(),
+                    Limits.BUFFER_BYTES - store.items().looseBytes(),
+                    region.part.backlog.roomBytes(store.items()));
         }
 
         boolean hasMemory() {

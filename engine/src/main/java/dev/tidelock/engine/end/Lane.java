@@ -97,6 +97,11 @@ public abstract class Lane {
         return free > 0;
     }
 
+    /** How many steps in a row would use this lane, which is its end's first. Lanes take turns, so that is 1 if another waits. */
+    long freeInARow() {
+        return next == null ? free : 1;
+    }
+
     public boolean isHeld() {
         return cursor > position();
     }

@@ -130,7 +130,6 @@ public abstract class OwnEnd extends LiveEnd {
      * @param durable whether it is saved already, so that answers need not wait for this turn's record
      */
     public void applied(Hold use, Effect.Use effect, boolean durable) {
-        history.usedTicket = region.context.ticket();
         if (effect.refusal() == null) {
             flowed++;
             flowedBytes += use.value() == null ? 0 : use.value().size();
@@ -138,9 +137,28 @@ public abstract class OwnEnd extends LiveEnd {
             refused++;
             lastRefusal = effect.refusal();
         }
+        noteUse(use.lane());
+    }
+
+    /** Follows up a run that the store has applied, and whose items have so many bytes. */
+    public void applied(Lane lane, Effect.Run run, long itemBytes) {
+        flowed += run.count();
+        flowedBytes += itemBytes;
+        noteUse(lane);
+    }
+
+    /**
+     * Steps may pass items that take so much of the heap through the end before it has to follow them up. It is 0 or less at an end
+     * that must see each step by itself.
+     */
+    public long runBytes() {
+        return 0;
+    }
+
+    private void noteUse(@Nullable Lane lane) {
+        history.usedTicket = region.context.ticket();
         contentUnreported = true;
         region.report(this);
-        Lane lane = use.lane();
         if (lane != null) {
             lane.refresh();
         }

@@ -174,9 +174,7 @@ public abstract class Region {
             }
         }
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
-        context.count(Counter.STEPS);
-        part.steps++;
-        part.tracers.countStep();
+        countSteps(1);
         if (Journal.isNegotiated(stepId)) {
             context.count(Counter.NEGOTIATED_STEPS);
         }
@@ -192,6 +190,12 @@ public abstract class Region {
             TracedStep step = new TracedStep(part.tracers.steps(), stepId, Journal.isNegotiated(stepId), uses);
             context.afterCommit(() -> part.tracers.tell(step));
         }
+    }
+
+    void countSteps(int count) {
+        context.count(Counter.STEPS, count);
+        part.steps += count;
+        part.tracers.countSteps(count);
     }
 
     public void send(int neighbour, Messages.Message.Builder message) {

@@ -71,6 +71,11 @@ final class Finder {
         return slow;
     }
 
+    /** Whether {@link #step} was found on a snapshot, so that the automaton may not have seen its rivals. */
+    boolean foundAside() {
+        return snapshot != null;
+    }
+
     /** Returns whether {@link #step} is a step that is allowed now. If a search is going on, the region runs again after it. */
     boolean next(boolean withOptions) {
         if (isSearching()) {

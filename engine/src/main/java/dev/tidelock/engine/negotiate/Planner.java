@@ -1,11 +1,14 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OpenRun;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
@@ -68,7 +71,7 @@ final class Planner {
             if (crossesCut || followsRound) {
                 join(view, chooseRound(view), crossesCut);
             } else {
-                fire(view);
+                planned += fire(view, servesPort || advancesItem ? STEPS_AT_A_TIME - planned : 1) - 1;
             }
             if (context.firing.isSliceOver()) {
                 break;
@@ -89,7 +92,48 @@ final class Planner {
         return false;
     }
 
-    private void fire(View view) {
+    /** Fires the step, and up to so many in all if the next would be like it. Returns how many. */
+    private int fire(View view, int mostSteps) {
+        if (mostSteps > 1 && beginsRun(view)) {
+            Step step = view.finder.step;
+            List<Lane> lanes = new ArrayList<>(step.uses());
+            for (int use = 0; use < step.uses(); use++) {
+                lanes.add(requireNonNull(view.end(step.end(use)).first()));
+            }
+            OpenRun run = new OpenRun(lanes);
+            run.extend(mostSteps, view.automaton::repeatsWith);
+            if (run.steps() > 1) {
+                run.fire();
+                return run.steps();
+            }
+        }
+        fireAlone(view);
+        return 1;
+    }
+
+    /** Loans, attempts, patience and tracers each have something to say about every step. */
+    private boolean beginsRun(View view) {
+        Step step = view.finder.step;
+        for (int use = 0; use < step.uses(); use++) {
+            if (!OpenRun.mayInclude(view.end(step.end(use)))) {
+                return false;
+            }
+        }
+        Lane source = step.uses() == 0 ? null : view.end(step.end(0)).first();
+        if (source == null || !source.end.kind().source()) {
+            return false;
+        }
+        Value second = source.item(source.cursor + 1);
+        return region.own.fragment.cuts().isEmpty()
+                && !view.finder.foundAside()
+                && !view.attempts.areUnderWay()
+                && view.waits.isIdle()
+                && region.part.tracers.isEmpty()
+                && OpenRun.mayInclude(second)
+                && view.automaton.repeatsWith(second);
+    }
+
+    private void fireAlone(View view) {
         Step step = view.finder.step;
         long stepId = context.journal.newStepId(false);
         // All holds are made before any is applied, since a step is judged on the state before it.

@@ -130,6 +130,11 @@ public final class Account {
             return pool.usedBytes() / 2 > pool.limitBytes();
         }
 
+        /** See {@link Pool#roomBytes}. */
+        long roomBytes(long heldBytes) {
+            return pool.roomBytes(bytes, heldBytes);
+        }
+
         /** Counts so many bytes as soon as there is room, and then runs {@code granted}. The caller gives them back. */
         public void reserve(long moreBytes, Runnable granted) {
             reservations.add(new Reservation(moreBytes, granted));

@@ -76,6 +76,11 @@ public final class BacklogQuota {
         return isTooMuchForDisk(buffer.diskBytes()) ? StorageLimit.DISK : null;
     }
 
+    /** That buffer can grow by so much before the connector's limit holds it back. */
+    public long roomBytes(Items buffer) {
+        return Math.max(partBytes - bytes - 1, shortBytes - buffer.bytes());
+    }
+
     /** For anything that keeps chunks. */
     public boolean isTooMuchForDisk(long diskBytes) {
         return diskBytes > bufferDiskBytes;

@@ -123,6 +123,11 @@ public final class LivePart {
                 revisions.noteStep();
                 yield use.end();
             }
+            case Effect.Run run -> {
+                revisions.noteStep();
+                run.sinks().forEach(sink -> changedInRecord[sink.end()] = context.openRecord());
+                yield run.source().end();
+            }
             case Effect.TakeSealed take -> take.end();
             case Effect.Resolve _ -> {
                 revisions.noteStep();

@@ -30,6 +30,11 @@ public abstract class Occupant {
         return use.allows(heapBytes);
     }
 
+    /** It can grow by at least so much, and still {@linkplain #hasRoom have room}. That may be negative. */
+    public long roomBytes() {
+        return use.roomBytes(heapBytes);
+    }
+
     public final long heapBytes() {
         return heapBytes;
     }

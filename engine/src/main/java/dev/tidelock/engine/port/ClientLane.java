@@ -9,6 +9,7 @@ import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -352,12 +353,30 @@ public final class ClientLane extends Lane {
 
     /** Answers an operation that the ledger has just settled. */
     void settled(long seq, Effect.Use outcome, boolean durable) {
-        Request request = waiting.get(seq);
-        List<PortSession> listeners = request == null ? List.of() : request.sessions();
+        List<PortSession> listeners = waiting.sessions(seq);
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).answer(seq, outcome, durable);
         }
-        waiting.settled(seq);
+        settledThrough(seq);
+    }
+
+    /** Answers the operations that the ledger has just settled. Those for which the same sessions wait are answered together. */
+    void settled(Effect.Run run) {
+        long firstSeq = position() - run.count();
+        for (int from = 0, to = 1; from < run.count(); from = to++) {
+            List<PortSession> listeners = waiting.sessions(firstSeq + from);
+            while (to < run.count() && waiting.sessions(firstSeq + to).equals(listeners)) {
+                to++;
+            }
+            for (PortSession listener : listeners) {
+                listener.answer(firstSeq, run, from, to, port.kind() == End.Kind.TAKE);
+            }
+        }
+        settledThrough(position() - 1);
+    }
+
+    private void settledThrough(long seq) {
+        waiting.settledThrough(seq);
         kept.weigh();
         if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
             sweep.schedule();

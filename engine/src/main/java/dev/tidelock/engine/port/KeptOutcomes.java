@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import com.google.common.primitives.Longs;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.Occupant;
@@ -116,6 +117,13 @@ final class KeptOutcomes extends Occupant.Paged {
     protected boolean hasRoom() {
         long mostBytes = lane.part.keptBytes > Limits.CONNECTOR_KEPT_BYTES ? Limits.MODEST_BYTES : Limits.KEPT_BYTES;
         return valueBytes <= mostBytes && (super.hasRoom() || (heapBytes() == 0 && lane.port.kind() == End.Kind.PUT));
+    }
+
+    @Override
+    public long roomBytes() {
+        long withinConnector =
+                Math.max(Limits.CONNECTOR_KEPT_BYTES - lane.part.keptBytes, Limits.MODEST_BYTES - valueBytes);
+        return Longs.min(super.roomBytes(), Limits.KEPT_BYTES - valueBytes, withinConnector);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Account;
@@ -164,6 +165,17 @@ public final class PortEnd extends OwnEnd {
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
         super.applied(use, effect, durable);
+    }
+
+    @Override
+    public void applied(Lane lane, Effect.Run run, long itemBytes) {
+        ((ClientLane) lane).settled(run);
+        super.applied(lane, run, itemBytes);
+    }
+
+    @Override
+    public long runBytes() {
+        return !opensLetters && first() instanceof ClientLane lane ? lane.kept.roomBytes() : 0;
     }
 
     /**

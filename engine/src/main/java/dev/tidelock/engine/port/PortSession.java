@@ -11,6 +11,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -243,6 +244,21 @@ public final class PortSession implements Session {
             gathering = new Answers(seq, outcome);
             context.afterCommit(gathering);
         }
+    }
+
+    /** Answers the steps from {@code from} up to {@code to} of a run whose first step has settled {@code firstSeq}. */
+    void answer(long firstSeq, Effect.Run run, int from, int to, boolean withItems) {
+        endGathering();
+        context.afterCommit(() -> {
+            for (int place = from; place < to && caller != null; place++) {
+                long step = run.step(place);
+                caller.completed(
+                        firstSeq + place,
+                        step,
+                        Journal.isNegotiated(step),
+                        withItems ? run.items().get(place) : null);
+            }
+        });
     }
 
     /** Answers with a kept outcome, if it is of an operation with that fingerprint. */

@@ -150,13 +150,21 @@ public final class Waiting {
         return found;
     }
 
-    /** The first operation has been settled, whether or not its request is known. */
-    void settled(long seq) {
+    /** Those that wait for the operation's answer. */
+    List<PortSession> sessions(long seq) {
         Request request = requests.get(seq);
-        if (request != null) {
-            release(request);
+        return request == null ? List.of() : request.sessions();
+    }
+
+    /** The first operations have been settled, whether or not their requests are known. */
+    void settledThrough(long lastSeq) {
+        for (long seq = requests.start(); seq <= lastSeq; seq++) {
+            Request request = requests.get(seq);
+            if (request != null) {
+                release(request);
+            }
         }
-        requests.dropBefore(seq + 1);
+        requests.dropBefore(lastSeq + 1);
         weighSlots();
         closeGap();
     }

@@ -6,6 +6,7 @@ import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,37 @@ public sealed interface Effect {
             return new Use(end, lane, step, fingerprint, other, refusal);
         }
     }
+
+    /**
+     * Consecutive steps, each of which passes one source's next item unchanged to the same sinks. It means the same as its {@link #uses}.
+     *
+     * @param fingerprints of each step's item if the source is a port, and otherwise empty
+     * @param items of each step, or empty if there are no sinks
+     */
+    record Run(
+            long firstStep, int count, Leg source, List<Leg> sinks, ImmutableLongArray fingerprints, List<Value> items)
+            implements Effect {
+        /** The lowest bit of a step's id is no part of its number. */
+        public long step(int place) {
+            return firstStep + 2L * place;
+        }
+
+        /** For checkers. It makes the objects that a run is there to avoid. */
+        public List<Use> uses() {
+            List<Use> uses = new ArrayList<>();
+            for (int place = 0; place < count; place++) {
+                long fingerprint = fingerprints.isEmpty() ? 0 : fingerprints.get(place);
+                uses.add(new Use(source.end(), source.lane(), step(place), fingerprint, null, null));
+                for (Leg sink : sinks) {
+                    uses.add(new Use(sink.end(), sink.lane(), step(place), 0, items.get(place), null));
+                }
+            }
+            return uses;
+        }
+    }
+
+    /** A lane of which each step of a {@link Run} uses the next position. */
+    record Leg(int end, int lane) {}
 
     /** As a take's {@link Use}, with the item at that index of a chunk. So a backlog is not logged again as it drains. */
     record TakeSealed(int end, int lane, long step, Chunk chunk, int index) implements Effect {

@@ -198,11 +198,20 @@ public final class EndStore {
     }
 
     void use(Effect.Use use) {
+        if (kind.port()) {
+            ledger(use.lane()).settle(use);
+        } else {
+            pass(use.lane(), use.step(), use.fingerprint(), use.value());
+        }
+    }
+
+    /** Applies the fields of a {@link Effect.Use} that is no refusal. */
+    void pass(int lane, long step, long fingerprint, @Nullable Value value) {
         switch (kind) {
-            case PUT, TAKE -> ledger(use.lane()).settle(use);
-            case PUSH -> items.add(requireNonNull(use.value()));
+            case PUT, TAKE -> ledger(lane).settle(step, fingerprint, value);
+            case PUSH -> items.add(requireNonNull(value));
             case POP -> items.dropBefore(items.start() + 1);
-            case CELL -> replaceContent(use.value());
+            case CELL -> replaceContent(value);
         }
     }
 

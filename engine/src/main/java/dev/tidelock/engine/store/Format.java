@@ -59,6 +59,7 @@ public final class Format {
     static final int SAVE_AT = 39;
     static final int SEAL = 41;
     static final int APPEND_CHUNK = 42;
+    static final int RUN = 43;
     static final int ROW = 70;
     static final int DROP_ROW = 71;
     static final int DROP_ROWS = 72;

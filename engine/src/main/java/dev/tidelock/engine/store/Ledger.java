@@ -301,7 +301,7 @@ public final class Ledger {
         settle(outcome.step(), outcome.fingerprint(), content(outcome));
     }
 
-    private void settle(long step, long number, @Nullable Object content) {
+    void settle(long step, long number, @Nullable Object content) {
         Page page = open;
         if (page == null) {
             page = new Page();

@@ -227,6 +227,7 @@ public final class PartStore {
     void apply(Effect effect) {
         switch (effect) {
             case Effect.Use use -> ends.get(use.end()).use(use);
+            case Effect.Run run -> applyRun(run);
             case Effect.TakeSealed take ->
                 ends.get(take.end()).ledger(take.lane()).settle(take);
             case Effect.SaveAt saving -> {
@@ -285,6 +286,24 @@ public final class PartStore {
             case Effect.Time time -> timeNanos = time.nanos();
             case Effect.Enter enter -> stage = enter.stage();
             default -> throw new IllegalArgumentException("not an effect on a part: " + effect);
+        }
+    }
+
+    /** Each item goes to all its sinks in a row, as {@link Sharing} expects. */
+    private void applyRun(Effect.Run run) {
+        EndStore source = ends.get(run.source().end());
+        for (int place = 0; place < run.count(); place++) {
+            long fingerprint =
+                    run.fingerprints().isEmpty() ? 0 : run.fingerprints().get(place);
+            source.pass(run.source().lane(), run.step(place), fingerprint, null);
+            if (run.sinks().size() > 1) {
+                run.items().get(place).markShared();
+            }
+            for (int index = 0; index < run.sinks().size(); index++) {
+                Effect.Leg sink = run.sinks().get(index);
+                ends.get(sink.end())
+                        .pass(sink.lane(), run.step(place), 0, run.items().get(place));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -87,6 +88,7 @@ public final class RecordReader {
         int tag = small();
         return switch (tag) {
             case Format.USE -> use();
+            case Format.RUN -> run();
             case Format.TAKE_SEALED -> take(chunk());
             case Format.TAKE_FROM_SAME_CHUNK -> take(requireNonNull(lastChunk));
             case Format.SEAL_OUTCOMES -> new Effect.SealOutcomes(end(), small(), small(), chunk());
@@ -164,6 +166,27 @@ public final class RecordReader {
                         tag == Format.ORPHAN ? List.of() : list(this::chunk));
             default -> throw new IOException("a record has the unknown effect " + tag);
         };
+    }
+
+    private Effect.Run run() throws IOException {
+        lastStep += number();
+        int count = small();
+        Effect.Leg source = leg();
+        List<Effect.Leg> sinks = list(this::leg);
+        int puts = (small() & Format.FINGERPRINT) == 0 ? 0 : count;
+        ImmutableLongArray.Builder fingerprints = ImmutableLongArray.builder(puts);
+        for (int place = 0; place < puts; place++) {
+            fingerprints.add(in.readFixed64());
+        }
+        Value[] items = new Value[sinks.isEmpty() ? 0 : count];
+        for (int place = 0; place < items.length; place++) {
+            items[place] = requireNonNull(value());
+        }
+        return new Effect.Run(lastStep, count, source, sinks, fingerprints.build(), Arrays.asList(items));
+    }
+
+    private Effect.Leg leg() throws IOException {
+        return new Effect.Leg(end(), small());
     }
 
     private Effect.TakeSealed take(Chunk chunk) throws IOException {

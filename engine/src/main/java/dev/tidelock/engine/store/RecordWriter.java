@@ -74,6 +74,7 @@ public final class RecordWriter {
                 number(Format.USE);
                 use(use);
             }
+            case Effect.Run run -> run(run);
             case Effect.TakeSealed take -> take(take);
             case Effect.SealOutcomes seal -> {
                 numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
@@ -225,6 +226,22 @@ public final class RecordWriter {
                     chunks(orphan.chunks());
                 }
             }
+        }
+    }
+
+    private void run(Effect.Run run) throws IOException {
+        numbers(Format.RUN, run.firstStep() - lastStep, run.count());
+        lastStep = run.firstStep();
+        numbers(run.source().end(), run.source().lane(), run.sinks().size());
+        for (Effect.Leg sink : run.sinks()) {
+            numbers(sink.end(), sink.lane());
+        }
+        number(run.fingerprints().isEmpty() ? 0 : Format.FINGERPRINT);
+        for (int place = 0; place < run.fingerprints().length(); place++) {
+            out.writeFixed64NoTag(run.fingerprints().get(place));
+        }
+        for (Value item : run.items()) {
+            value(item);
         }
     }
 

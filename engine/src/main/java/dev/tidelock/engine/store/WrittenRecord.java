@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,6 +44,11 @@ public final class WrittenRecord {
                 Value value = use.value();
                 out.accept(new Effect.Use(
                         use.end(), use.lane(), use.step(), use.fingerprint(), wrap(value, fresh), use.refusal()));
+            } else if (effect instanceof Effect.Run run) {
+                List<Value> items = new ArrayList<>(run.items());
+                items.replaceAll(item -> item.isShared() ? wrap(item, fresh) : item);
+                out.accept(new Effect.Run(
+                        run.firstStep(), run.count(), run.source(), run.sinks(), run.fingerprints(), items));
             } else if (effect instanceof Effect.Append(int end, Value value) && value.isShared()) {
                 out.accept(new Effect.Append(end, wrap(value, fresh)));
             } else {

@@ -161,7 +161,11 @@ public final class Context {
     }
 
     public void count(Counter counter) {
-        counts.computeIfAbsent(counter, absent -> new long[1])[0]++;
+        count(counter, 1);
+    }
+
+    public void count(Counter counter, int times) {
+        counts.computeIfAbsent(counter, absent -> new long[1])[0] += times;
     }
 
     public Map<String, Long> counters() {

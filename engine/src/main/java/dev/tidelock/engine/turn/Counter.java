@@ -4,6 +4,8 @@ package dev.tidelock.engine.turn;
 public enum Counter {
     STEPS,
     NEGOTIATED_STEPS,
+    RUNS,
+    STEPS_IN_RUNS,
     RESTORED_REQUESTS,
     LAPSED_REQUESTS,
     REFUSALS,

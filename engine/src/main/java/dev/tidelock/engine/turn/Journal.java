@@ -41,11 +41,18 @@ public final class Journal {
 
     /** A step id is the shard, a number that no earlier term can have saved, and whether the step crosses a cut. */
     public long newStepId(boolean negotiated) {
-        if (++nextStep >= store.stepLimit()) {
+        return newStepIds(1, negotiated);
+    }
+
+    /** Returns the first of so many. See {@link Effect.Run#step}. */
+    public long newStepIds(int count, boolean negotiated) {
+        long first = nextStep + 1;
+        nextStep += count;
+        if (nextStep >= store.stepLimit()) {
             write(new Effect.ReserveSteps(nextStep + STEPS_RESERVED_AT_ONCE));
             reservingRecord = openRecord.getAsLong();
         }
-        return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | nextStep) << 1) | (negotiated ? 1 : 0);
+        return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | first) << 1) | (negotiated ? 1 : 0);
     }
 
     public PartStore install(Part part) {

@@ -56,10 +56,31 @@ final class Samples {
 
     /** A history with every effect that the version has. */
     static List<Effect> effects(int version) {
-        return Stream.of(firstEffects(), pledgeEffects(), waitingEffects(), generationEffects(), pauseEffects())
+        return Stream.of(
+                        firstEffects(),
+                        pledgeEffects(),
+                        waitingEffects(),
+                        generationEffects(),
+                        Stream.concat(pauseEffects().stream(), runEffects().stream())
+                                .toList())
                 .limit(version)
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Effect> runEffects() {
+        var writer = new Effect.Leg(IN, 30);
+        var reader = new Effect.Leg(OUT, 30);
+        var buffer = new Effect.Leg(PUSH, 0);
+        var fingerprints = ImmutableLongArray.of(ORDER.fingerprint(), BYTES.fingerprint());
+        return List.of(
+                new Effect.Select(2),
+                new Effect.AddClient(IN, 30, "streamer", 0),
+                new Effect.AddClient(OUT, 30, "streamer", 0),
+                new Effect.Run(300, 2, writer, List.of(reader, buffer), fingerprints, List.of(ORDER, BYTES)),
+                new Effect.Run(304, 2, writer, List.of(), fingerprints, List.of()),
+                new Effect.Run(
+                        308, 1, new Effect.Leg(POP, 0), List.of(reader), ImmutableLongArray.of(), List.of(BYTES)));
     }
 
     private static List<Effect> pauseEffects() {

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ final class Auditor {
         List<PartStore> left = store.parts().stream()
                 .filter(part -> part.stage() == Stage.LEFT)
                 .toList();
-        RecordReader.read(record, effect -> {
+        readUseByUse(record, effect -> {
             switch (effect) {
                 case Effect.Select select -> deployment = select.deployment();
                 case Effect.Install install -> {
@@ -108,6 +109,17 @@ final class Auditor {
             store.apply(effect);
         });
         store.parts().forEach(this::checkSplitBuffers);
+    }
+
+    /** So the state with which leaders are compared owes nothing to the code that applies runs. */
+    private static void readUseByUse(ByteString record, Consumer<Effect> out) {
+        RecordReader.read(record, effect -> {
+            if (effect instanceof Effect.Run run) {
+                run.uses().forEach(out);
+            } else {
+                out.accept(effect);
+            }
+        });
     }
 
     /** Null while no log has settled the operation. */

@@ -28,7 +28,7 @@ final class Client {
 
     private int window;
     /** Whether it sends one operation at a time, which puts each in a round of its own, behind the one before. */
-    private final boolean trickles;
+    private boolean trickles;
 
     /** How many outcomes it leaves kept, which are read again when it resumes. */
     private final int hoard;
@@ -108,6 +108,12 @@ final class Client {
     void stream(int operations) {
         window = Math.max(window, STREAM_WINDOW);
         issue(operations);
+    }
+
+    /** Issues operations all at once. */
+    void burst(int operations) {
+        trickles = false;
+        stream(operations);
     }
 
     void disconnect() {

@@ -69,6 +69,7 @@ final class Moments {
             Map.entry(Effect.Await.class, "saved request"),
             Map.entry(Effect.Withdraw.class, "withdrawal"),
             Map.entry(Effect.Use.class, "own step"),
+            Map.entry(Effect.Run.class, "own step"),
             Map.entry(Effect.Append.class, "reading half's item"),
             Map.entry(Effect.Delivered.class, "writing half's release"));
 

@@ -105,6 +105,19 @@ record Scenario(Connector connector, Plan plan) {
             compile("(near, a, b, out) { fifo<64>(near, out) sync(a, m) sync(b, m) sync(m, out) }"),
             Map.of("m", 0, "near", 1, "out", 1, "a", 2, "b", 3));
 
+    /** Uncut regions whose steps leave no choice, so that they fire in runs. Some have split buffers between them. */
+    private static final List<Scenario> STRAIGHT = List.of(
+            placed(compile("(in, x, y) { sync(in, x) sync(in, y) }"), Map.of("in", 1)),
+            placed(compile("(in, x, w) { sync(in, x) fifo<8>(in, w) }"), Map.of("in", 1, "w", 1)),
+            placed(compile("(in, x, w) { sync(in, x) fifo<8>(in, w) }"), Map.of("in", 0, "w", 1)),
+            placed(compile("(in, x, y) { fifo<6>(in, x) fifo<9>(in, y) }"), Map.of("in", 0, "x", 0, "y", 1)),
+            placed(compile("(a, b, out) { fifo<7>(a, out) sync(b, out) }"), Map.of("a", 0, "out", 1)),
+            placed(LONG.get(1), Map.of("in", 0, "out", 1)));
+
+    static Scenario drawStraight(SplittableRandom random) {
+        return STRAIGHT.get(random.nextInt(STRAIGHT.size()));
+    }
+
     /** Half of them have steps at several heights of the tree that compete for ends, or that rely on several absences. */
     static Scenario drawContested(SplittableRandom random) {
         if (random.nextBoolean()) {
@@ -171,6 +184,11 @@ record Scenario(Connector connector, Plan plan) {
     /** Whether it is meant for early votes. A pledge lasts only while rounds overlap, so those need a steady load. */
     boolean isStream() {
         return equals(STREAM);
+    }
+
+    /** Whether it is meant for runs, which need several requests of one client at a time. */
+    boolean isStraight() {
+        return STRAIGHT.contains(this);
     }
 
     /** Whether it is meant for requests that arrive, one by one, at ports which a round has found empty. */

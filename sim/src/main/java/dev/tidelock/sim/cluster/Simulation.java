@@ -103,6 +103,11 @@ public final class Simulation {
                 : run(seed, Pace.ERRATIC, FoldedScenarios::draw, simulation -> simulation.runWithFaults(() -> {}));
     }
 
+    /** As {@link #run}, on a connector whose steps often fire in runs. */
+    public static Summary runStraight(long seed) {
+        return run(seed, Pace.ERRATIC, Scenario::drawStraight, simulation -> simulation.runWithFaults(() -> {}));
+    }
+
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
     public static Summary runCalm(long seed) {
         return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
@@ -270,6 +275,10 @@ public final class Simulation {
     private void issueWave() {
         if (scenario.isStream()) {
             world.clients.forEach(client -> client.stream(60));
+        } else if (scenario.isStraight()) {
+            for (Client client : world.clients) {
+                random.longs(3, 0, SECOND / 2).forEach(delay -> world.clock.after(delay, () -> client.burst(8)));
+            }
         } else if (scenario.isBroadcast()) {
             for (Client client : world.clients) {
                 random.longs(4, 0, SECOND).forEach(delay -> world.clock.after(delay, () -> client.issue(1)));

@@ -15,6 +15,7 @@ import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Settings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -192,6 +193,10 @@ final class Lockstep {
                 UnaryOperator.identity());
     }
 
+    static Lockstep onOneShard(Connector connector, Settings settings) {
+        return new Lockstep(Scenario.placed(connector, Map.of()).plan().with(settings), UnaryOperator.identity());
+    }
+
     /** As release 0.1 stored it. */
     static Lockstep withoutSavingPorts(String definition, String placement) {
         return new Lockstep(
@@ -211,7 +216,7 @@ final class Lockstep {
         run(50);
     }
 
-    private static Map<String, Integer> parse(String placement) {
+    static Map<String, Integer> parse(String placement) {
         Map<String, Integer> shards = new TreeMap<>();
         if (!placement.isEmpty()) {
             Splitter.on(' ')

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Service implements Caller {
     final Session session;
     final List<Value> taken = new ArrayList<>();
+    final List<Long> steps = new ArrayList<>();
     boolean congested;
 
     private final Lockstep cluster;
@@ -129,6 +130,7 @@ final class Service implements Caller {
     public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
         settled++;
         completedMillis.add(cluster.millis());
+        steps.add(step);
         heard.add(seq + " completed");
         if (value != null) {
             taken.add(value);
