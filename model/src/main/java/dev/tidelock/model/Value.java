@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,15 @@ public final class Value {
     /** The bytes, which must not be changed. They are not copied if it came from a client, a record or a frame, and is not large. */
     public byte[] array() {
         return content instanceof byte[] array ? array : bytes().toByteArray();
+    }
+
+    /** Writes its length and its bytes. */
+    public void writeTo(CodedOutputStream out) throws IOException {
+        if (content instanceof byte[] array) {
+            out.writeByteArrayNoTag(array);
+        } else {
+            out.writeBytesNoTag(bytes());
+        }
     }
 
     /** Lets go of the bytes. From now on they are fetched from the source each time. */

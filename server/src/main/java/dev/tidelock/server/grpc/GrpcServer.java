@@ -75,7 +75,7 @@ public final class GrpcServer implements Closeable {
         var roundTrips = new RoundTrips(audience);
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
-                        session.toBuilder(new RequestMarshaller(), session.getResponseMarshaller())
+                        session.toBuilder(new RequestMarshaller(), new ResponseMarshaller())
                                 .build(),
                         (call, headers) -> {
                             var stream = new PortStream(

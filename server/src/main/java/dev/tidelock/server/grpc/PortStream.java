@@ -6,7 +6,6 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.slow.ClientContact;
 import dev.tidelock.model.Operation;
-import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Liveness;
@@ -15,76 +14,47 @@ import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
 import dev.tidelock.server.ports.Handshake;
 import dev.tidelock.server.ports.PortClient;
+import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.ports.ShardSession;
 import dev.tidelock.server.relief.FeedSession;
 import dev.tidelock.server.relief.ReaderRelief;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Pass;
-import io.grpc.Metadata;
 import io.grpc.ServerCall;
-import io.grpc.Status;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code Ports.Session} stream. Everything here runs on its connection's thread.
- *
- * <p>The next request is read only when the client has taken in its responses, and the shard and the server have
- * room. Until then, HTTP/2 flow control holds the client back. Since only a {@code cancel} or {@code done} may make room
- * for puts, a stream that has long waited for that reads on, and skips them.
+ * One {@code Ports.Session} stream: it opens a session or a feed, and passes requests and responses on. Everything here runs on its connection's thread.
  */
 final class PortStream extends ServerCall.Listener<Request> {
-    /** How much one stream may queue for the shard before it lets the shard catch up. */
-    private static final int STRIDE_BYTES = 4 << 20;
-
-    private static final int UNSENT_BYTES = 256 << 10;
-    private static final long HEARTBEAT_MILLIS = 100;
-    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private final ServerCall<Request, Response> call;
+    private final ServerCall<Request, PortResponse> call;
     private final Ports ports;
     private final Relief relief;
     private final Metrics metrics;
-    private final WaitingPuts waitingPuts;
-    private final AnswerClaim room;
     private final RoundTrips roundTrips;
     private final ClientContact contact;
     private final EventExecutor thread;
     private final Liveness liveness;
     private final CallWatch watch = CallWatch.current();
-    private final Unsent unsent;
-    private final SkippedPuts skipped = new SkippedPuts();
+    private final ResponseWriter writer;
+    private final Backpressure backpressure;
 
     private @Nullable Pass pass;
     private @Nullable PortClient client;
     private @Nullable ShardSession session;
     private @Nullable ReaderRelief readerRelief;
     private @Nullable FeedSession feed;
-    private @Nullable Future<?> heartbeat;
     private Runnable leaveAudience = () -> {};
-    private String connector = "";
-    private long strideBytes;
-    private long heldSinceNanos;
-
-    /** How long it has waited for memory in all, since it last skipped. */
-    private long heldNanos;
-
-    private boolean skipping;
     private boolean reconnects;
     private boolean checkedIn;
-    private boolean awaitingReader;
-    private boolean awaitingMemory;
-    private boolean awaitingBuffers;
     private boolean ending;
-    private boolean ended;
 
     PortStream(
-            ServerCall<Request, Response> call,
+            ServerCall<Request, PortResponse> call,
             Ports ports,
             Relief relief,
             Metrics metrics,
@@ -99,18 +69,16 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.ports = ports;
         this.relief = relief;
         this.metrics = metrics;
-        this.waitingPuts = waitingPuts;
-        unsent = buffers.queue();
-        room = buffers.claim(call);
         thread = network.current();
         liveness = network.liveness();
+        writer = new ResponseWriter(call, buffers, relief, thread, this::onReady);
+        backpressure = new Backpressure(call, writer, waitingPuts, metrics, thread, this::onReady);
     }
 
     void start(Supplier<Pass> admission) {
         metrics.streamOpened();
-        call.setOnReadyThreshold(UNSENT_BYTES);
-        call.sendHeaders(new Metadata());
-        watch.onSlowUpload(() -> thread.execute(this::sendHeartbeat));
+        writer.start();
+        watch.onSlowUpload(() -> thread.execute(backpressure::sendHeartbeat));
         try {
             pass = admission.get();
             call.request(1);
@@ -139,7 +107,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                 if (!checkedIn) {
                     Handshake.checkFirstRequest(client.open(), request);
                 }
-                serve(session, check(request, client));
+                serve(session, backpressure.check(request, client));
             }
         } catch (ApiException e) {
             fail(e);
@@ -155,7 +123,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void openFeed(PortClient admitted, Open open) {
         admitted.require(Operation.TAKE);
-        connector = admitted.connector();
+        writer.chargeTo(admitted.connector());
         feed = relief.feed(admitted, open.getFeed(), thread, this::sendFed);
         if (feed == null) {
             send(FeedSession.END);
@@ -165,7 +133,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     /** A feed has no requests at which to check its token. */
-    private void sendFed(Response response) {
+    private void sendFed(PortResponse response) {
         try {
             var _ = Objects.requireNonNull(pass).grants();
             send(response);
@@ -176,15 +144,15 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void open(PortClient admitted, Request request) {
         client = admitted;
-        connector = admitted.connector();
+        writer.chargeTo(admitted.connector());
         reconnects = request.getOpen().getReconnects();
         contact.noteMissed(request.getOpen().getLostLeader());
         var first = new Batch(request, admitted);
-        startHeartbeat();
+        backpressure.startHeartbeat();
         var _ = ports.locate(admitted)
                 .whenCompleteAsync(
                         (route, thrown) -> {
-                            stopHeartbeat();
+                            backpressure.stopHeartbeat();
                             if (thrown != null) {
                                 fail(thrown);
                             } else {
@@ -212,34 +180,9 @@ final class PortStream extends ServerCall.Listener<Request> {
         } else {
             leaveAudience = roundTrips.join(call, admitted.connector(), route.shard());
             session.reportSuccessors();
-            serve(session, isSwamped() ? check(first.request(), admitted) : first);
+            backpressure.watch(session);
+            serve(session, backpressure.isSwamped() ? backpressure.check(first.request(), admitted) : first);
         }
-    }
-
-    /** Checks a request, and leaves out its puts if they are to be skipped. */
-    private Batch check(Request request, PortClient sender) {
-        if (request.getPutsCount() == 0) {
-            return new Batch(request, sender);
-        }
-        if (!skipping
-                && isSwamped()
-                && Batch.check(request, sender) + request.getSerializedSize() > WaitingPuts.ASSURED_BYTES) {
-            skipUntilRoom();
-        }
-        if (!skipping) {
-            return new Batch(request, sender);
-        }
-        var _ = Batch.check(request, sender);
-        skipped.add(request.getPutsList());
-        if (skipped.isFull()) {
-            rejectSkipped();
-        }
-        return new Batch(request.toBuilder().clearPuts().build(), sender);
-    }
-
-    /** A stream's request is read before its size is known, so many streams' large ones could pile up before the shard. */
-    private boolean isSwamped() {
-        return session != null && session.shardIsFull() && waitingPuts.isPoolShort();
     }
 
     private void serve(ShardSession shard, Batch batch) {
@@ -249,112 +192,16 @@ final class PortStream extends ServerCall.Listener<Request> {
         boolean ping = batch.request().getPing();
         if (ping || !batch.isEmpty()) {
             shard.submit(batch);
-            strideBytes += batch.bytes();
         }
         if (!checkedIn && !(batch.request().hasOpen() && batch.isEmpty())) {
             checkedIn = true;
             shard.checkIn();
         }
-        if (batch.request().getPutsCount() > 0) {
-            waitingPuts.add(batch.request().getPutsList(), batch.bytes());
-        }
+        backpressure.count(batch);
         if (ping || !batch.rejected().isEmpty()) {
             send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
         }
-        // A reader's requests are not held up by a shard that is behind: its takes and its `done` are what relieves it.
-        if (strideBytes > STRIDE_BYTES || (batch.request().getPutsCount() > 0 && shard.shardIsBehind())) {
-            awaitShard(shard);
-        } else {
-            readNext();
-        }
-    }
-
-    private void awaitShard(ShardSession shard) {
-        if (shard.shardIsBehind()) {
-            metrics.pausedForShard();
-        }
-        strideBytes = 0;
-        startHeartbeat();
-        shard.whenDrained(() -> {
-            stopHeartbeat();
-            readNext();
-        });
-    }
-
-    private void readNext() {
-        if (ending) {
-            return;
-        }
-        awaitingReader = !unsent.isEmpty();
-        if (awaitingReader) {
-            metrics.pausedForReader();
-        } else if (skipping || waitingPuts.hasRoom()) {
-            call.request(1);
-        } else if (heldNanos >= PATIENCE_NANOS) {
-            heldNanos = 0;
-            skipUntilRoom();
-            call.request(1);
-        } else {
-            metrics.pausedForMemory();
-            awaitingMemory = true;
-            heldSinceNanos = System.nanoTime();
-            startHeartbeat();
-        }
-    }
-
-    /** Every response leads here, and so does each heartbeat, which notices room that others have made. */
-    private void reviewMemory() {
-        long inAllNanos = heldNanos + System.nanoTime() - heldSinceNanos;
-        boolean hasRoom = waitingPuts.hasRoom();
-        if (hasRoom || inAllNanos >= PATIENCE_NANOS) {
-            awaitingMemory = false;
-            heldNanos = inAllNanos;
-            stopHeartbeat();
-            readNext();
-        }
-    }
-
-    private void skipUntilRoom() {
-        skipping = !ending && (!waitingPuts.hasRoom() || isSwamped());
-        if (skipping) {
-            var _ = thread.schedule(this::skipUntilRoom, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
-        } else {
-            rejectSkipped();
-        }
-    }
-
-    private void rejectSkipped() {
-        skipped.release();
-        queueRejections();
-        onReady();
-    }
-
-    private void queueRejections() {
-        Response rejections = ending || !unsent.isEmpty() ? null : skipped.nextRejections();
-        if (rejections != null) {
-            unsent.add(rejections);
-            waitingPuts.answered(rejections);
-        }
-    }
-
-    /** Pings go unread while the stream waits, and the client must not take that for a dead server. */
-    private void startHeartbeat() {
-        if (!ending) {
-            heartbeat = thread.scheduleWithFixedDelay(
-                    this::sendHeartbeat, HEARTBEAT_MILLIS, HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    private void sendHeartbeat() {
-        if (unsent.isEmpty()) {
-            send(Response.getDefaultInstance());
-        }
-    }
-
-    private void stopHeartbeat() {
-        if (heartbeat != null) {
-            heartbeat.cancel(false);
-        }
+        backpressure.readAfter(batch, shard);
     }
 
     private void fail(Throwable cause) {
@@ -362,15 +209,19 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void send(Response response) {
+        send(PortResponse.of(response));
+    }
+
+    private void send(PortResponse response) {
         if (ending) {
             return;
         }
-        unsent.add(response);
-        waitingPuts.answered(response);
-        if (response.hasRedirect()) {
+        writer.add(response);
+        backpressure.answered(response);
+        if (response.rest().hasRedirect()) {
             metrics.redirected();
         }
-        if (response.hasRedirect() || response.hasError()) {
+        if (response.rest().hasRedirect() || response.rest().hasError()) {
             endSession(false);
         }
         onReady();
@@ -378,52 +229,20 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onReady() {
-        while (!ended && call.isReady()) {
-            room.release();
-            if (unsent.isEmpty() || !mayEncode(unsent.first())) {
-                break;
-            }
-            relief.sent(unsent.first());
-            Response response = unsent.remove();
-            queueRejections();
-            call.sendMessage(response);
-        }
+        writer.write(backpressure::queueRejections);
         if (session != null) {
-            session.noteClientIsBehind(!unsent.isEmpty());
+            session.noteClientIsBehind(!writer.isDrained());
         }
-        if (ended || !unsent.isEmpty()) {
+        if (writer.isClosed() || !writer.isDrained()) {
             return;
         }
         if (ending) {
-            ended = true;
-            call.close(Status.OK, new Metadata());
+            writer.close();
         } else if (feed != null) {
             feed.onDrained();
-        } else if (awaitingReader) {
-            readNext();
-        } else if (awaitingMemory) {
-            reviewMemory();
-        }
-    }
-
-    private boolean mayEncode(Response response) {
-        int bytes = response.getSerializedSize();
-        if (awaitingBuffers || bytes <= CallBuffers.SMALL_RESPONSE_BYTES) {
-            return !awaitingBuffers;
-        }
-        if (room.tryHold(connector, bytes)) {
-            room.startWriting(bytes);
         } else {
-            awaitingBuffers = true;
-            var _ = thread.schedule(
-                    () -> {
-                        awaitingBuffers = false;
-                        onReady();
-                    },
-                    HEARTBEAT_MILLIS,
-                    TimeUnit.MILLISECONDS);
+            backpressure.onDrained();
         }
-        return !awaitingBuffers;
     }
 
     @Override
@@ -440,9 +259,7 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onComplete() {
-        ended = true;
-        unsent.clear();
-        room.release();
+        writer.discard();
         endSession(
                 switch (watch.ending()) {
                     case CANCELLED -> !reconnects;
@@ -455,8 +272,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private void endSession(boolean closedByClient) {
         ending = true;
         leaveAudience.run();
-        waitingPuts.releaseAll();
-        stopHeartbeat();
+        backpressure.end();
         if (feed != null) {
             feed.close();
         }

@@ -1,7 +1,7 @@
 package dev.tidelock.server.grpc;
 
-import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.ArrayDeque;
 
 /**
@@ -14,7 +14,7 @@ final class Unsent {
     private static final int FREE_BYTES = 16 << 10;
 
     private final SharedPool.Claim claim;
-    private final ArrayDeque<Response> responses = new ArrayDeque<>(2);
+    private final ArrayDeque<PortResponse> responses = new ArrayDeque<>(2);
     private long bytes;
 
     /** {@code onEvicted} is run on any thread, must not block, and must have the stream ended. */
@@ -34,17 +34,17 @@ final class Unsent {
         return responses.isEmpty();
     }
 
-    Response first() {
+    PortResponse first() {
         return responses.element();
     }
 
-    void add(Response response) {
+    void add(PortResponse response) {
         responses.add(response);
         count(bytes + cost(response));
     }
 
-    Response remove() {
-        Response response = responses.remove();
+    PortResponse remove() {
+        PortResponse response = responses.remove();
         count(bytes - cost(response));
         return response;
     }
@@ -54,8 +54,8 @@ final class Unsent {
         count(0);
     }
 
-    private static long cost(Response response) {
-        return (long) ANSWER_BYTES * response.getNotCompletedCount();
+    private static long cost(PortResponse response) {
+        return (long) ANSWER_BYTES * response.rest().getNotCompletedCount();
     }
 
     private void count(long nowBytes) {

@@ -3,12 +3,13 @@ package dev.tidelock.server.grpc;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.ports.Batch;
+import dev.tidelock.server.ports.PortResponse;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,8 +31,14 @@ final class WaitingPuts {
     /** The pool hears only of changes of this size, so that ordinary requests take no lock. */
     private static final long STRIDE_BYTES = 128 << 10;
 
+    private record Run(long firstSeq, long lastSeq, long bytes) {}
+
     private final SharedPool requests;
     private final SharedPool.Claim claim;
+
+    /** Requests of one run each, in the order of their seqs. Anything else moves them to the trees below, until those are empty again. */
+    private final ArrayDeque<Run> inOrder = new ArrayDeque<>(2);
+
     private final NavigableMap<Long, Long> bytesByLastSeq = new TreeMap<>();
     private final RangeSet<Long> unanswered = TreeRangeSet.create();
     private long nextSeq;
@@ -45,30 +52,41 @@ final class WaitingPuts {
 
     /** Counts a request's puts until the last of them is answered. */
     void add(List<Puts> runs, long requestBytes) {
+        change(requestBytes);
+        Puts first = runs.getFirst();
+        if (runs.size() == 1
+                && first.getValuesCount() > 0
+                && areTreesEmpty()
+                && (inOrder.isEmpty() || inOrder.getLast().lastSeq() < first.getFirstSeq())) {
+            inOrder.add(new Run(first.getFirstSeq(), first.getFirstSeq() + first.getValuesCount() - 1, requestBytes));
+            return;
+        }
+        moveToTrees();
         long lastSeq = 0;
         for (Puts run : runs) {
             unanswered.add(Range.closedOpen(run.getFirstSeq(), run.getFirstSeq() + run.getValuesCount()));
             lastSeq = Math.max(lastSeq, run.getFirstSeq() + run.getValuesCount() - 1);
         }
         bytesByLastSeq.merge(lastSeq, requestBytes, Long::sum);
-        change(requestBytes);
     }
 
-    void answered(Response response) {
+    void answered(PortResponse whole) {
+        Response response = whole.rest();
         if (response.hasOpened()) {
             nextSeq = response.getOpened().getNextSeq();
         }
-        if (unanswered.isEmpty()) {
+        if (inOrder.isEmpty() && unanswered.isEmpty()) {
             return;
         }
-        for (Completed run : response.getCompletedList()) {
-            releaseUpTo(run.getFirstSeq() + run.getStepsCount() - 1);
+        if (whole.completions().count() > 0) {
+            releaseUpTo(whole.completions().highestSeq());
         }
         long lastRefused = 0;
         for (NotCompleted answer : response.getNotCompletedList()) {
             if (answer.hasRefused()) {
                 lastRefused = Math.max(lastRefused, answer.getSeq());
             } else {
+                moveToTrees();
                 unanswered.remove(Range.closedOpen(answer.getSeq(), answer.getSeq() + 1));
                 Long released = bytesByLastSeq.remove(answer.getSeq());
                 change(released == null ? 0 : -released);
@@ -96,11 +114,31 @@ final class WaitingPuts {
 
     /** Until the session has opened, the next seq is not known. */
     private boolean lacksNextPut() {
-        return nextSeq > 0 && !unanswered.intersects(Range.atMost(nextSeq));
+        return nextSeq > 0
+                && (inOrder.isEmpty()
+                        ? !unanswered.intersects(Range.atMost(nextSeq))
+                        : inOrder.element().firstSeq() > nextSeq);
+    }
+
+    private boolean areTreesEmpty() {
+        return !inOrder.isEmpty() || (bytesByLastSeq.isEmpty() && unanswered.isEmpty());
+    }
+
+    private void moveToTrees() {
+        for (Run run; (run = inOrder.poll()) != null; ) {
+            unanswered.add(Range.closedOpen(run.firstSeq(), run.lastSeq() + 1));
+            bytesByLastSeq.put(run.lastSeq(), run.bytes());
+        }
     }
 
     private void releaseUpTo(long seq) {
         nextSeq = Math.max(nextSeq, seq + 1);
+        if (areTreesEmpty()) {
+            while (!inOrder.isEmpty() && inOrder.element().lastSeq() <= seq) {
+                change(-inOrder.remove().bytes());
+            }
+            return;
+        }
         unanswered.remove(Range.lessThan(seq + 1));
         while (!bytesByLastSeq.isEmpty() && bytesByLastSeq.firstKey() <= seq) {
             change(-bytesByLastSeq.pollFirstEntry().getValue());

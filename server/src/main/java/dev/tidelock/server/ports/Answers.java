@@ -30,17 +30,16 @@ final class Answers implements Caller {
     /** See {@link Handshake#mask}. */
     private final long mask;
 
-    private final Consumer<Response> sink;
+    private final Consumer<PortResponse> sink;
     private final BooleanSupplier congested;
-    private final Runs runs = new Runs();
     private final Runnable flush = this::flush;
 
-    private Response.@Nullable Builder response;
+    private Completions completions = new Completions();
+    private final Response.Builder rest = Response.newBuilder();
     private int responseBytes;
     private boolean flushDue;
     private boolean gathering;
     private boolean urgent;
-    private int gatheredTakes;
     private long lastTakeAsked;
     private long lastAnswered;
     private long sentAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
@@ -60,7 +59,7 @@ final class Answers implements Caller {
             Metrics.Outcomes outcomes,
             Opened venue,
             long mask,
-            Consumer<Response> sink,
+            Consumer<PortResponse> sink,
             BooleanSupplier congested) {
         this.congested = congested;
         this.leadership = leadership;
@@ -115,10 +114,10 @@ final class Answers implements Caller {
 
     @Override
     public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
-        Response.Builder current = value == null ? urgentResponse(0) : response(value.size());
-        gatheredTakes++;
+        makeRoom(value == null ? 0 : value.size());
+        urgent |= value == null;
         lastAnswered = seq;
-        runs.add(current, seq, step, negotiated, value);
+        completions.add(seq, step, negotiated, value);
         if (timedSeq != 0 && seq >= timedSeq) {
             outcomes.waitSeconds().observe((System.nanoTime() - timedSinceNanos) / 1e9);
             timedSeq = 0;
@@ -173,25 +172,21 @@ final class Answers implements Caller {
     }
 
     private Response.Builder urgentResponse(int bytes) {
-        Response.Builder current = response(bytes);
+        makeRoom(bytes);
         urgent = true;
-        return current;
+        return rest;
     }
 
-    /** The response being gathered, which has room for an answer of that size. */
-    private Response.Builder response(int bytes) {
-        if (responseBytes > Runs.RESPONSE_BYTES) {
+    /** Sees that a response is being gathered, which has room for an answer of that size. */
+    private void makeRoom(int bytes) {
+        if (responseBytes > Completions.RESPONSE_BYTES) {
             send();
         }
         if (!flushDue) {
             flushDue = true;
             leadership.afterBatch(flush);
         }
-        responseBytes += bytes + Runs.BYTES_PER_ANSWER;
-        if (response == null) {
-            response = Response.newBuilder();
-        }
-        return response;
+        responseBytes += bytes + Completions.BYTES_PER_ANSWER;
     }
 
     private void flush() {
@@ -210,31 +205,30 @@ final class Answers implements Caller {
     /** A message costs far more than an item, so a reader in full flow gets fewer and larger ones. */
     private boolean mayGather() {
         return !urgent
-                && responseBytes < Runs.GATHERED_BYTES
-                && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * gatheredTakes
+                && responseBytes < Completions.GATHERED_BYTES
+                && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * completions.count()
                 && System.nanoTime() - sentAtNanos < leadership.gatheringNanos();
     }
 
     private void send() {
-        Response.Builder gathered = response;
-        if (gathered == null) {
+        if (responseBytes == 0) {
             return;
         }
-        runs.end(gathered);
-        outcomes.completed().inc(gatheredTakes);
         if (doneReported < doneSaved) {
             doneReported = doneSaved;
-            gathered.setDoneSaved(doneSaved);
+            rest.setDoneSaved(doneSaved);
         }
-        response = null;
+        if (completions.count() > 0) {
+            outcomes.completed().inc(completions.count());
+            rest.setRequestGapMs((int) Math.round(leadership.requestGapNanos() / 1e6));
+        }
+        var response = new PortResponse(completions, rest.build());
+        completions = new Completions();
+        rest.clear();
         responseBytes = 0;
-        gatheredTakes = 0;
         urgent = false;
         sentAtNanos = System.nanoTime();
-        if (gathered.getCompletedCount() > 0) {
-            gathered.setRequestGapMs((int) Math.round(leadership.requestGapNanos() / 1e6));
-        }
-        sink.accept(gathered.build());
+        sink.accept(response);
     }
 
     private static Failure failure(Problem problem) {

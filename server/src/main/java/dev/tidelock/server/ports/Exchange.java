@@ -37,7 +37,8 @@ final class Exchange {
     static CompletableFuture<Response> run(Ports ports, Route route, Commission commission, Executor thread) {
         Request request = commission.batch().request();
         var exchange = new Exchange(request);
-        ShardSession session = ports.open(commission.client(), commission.kind(), route, thread, exchange::hear);
+        ShardSession session = ports.open(
+                commission.client(), commission.kind(), route, thread, response -> exchange.hear(response.toMessage()));
         if (session == null) {
             return CompletableFuture.completedFuture(NOT_HERE);
         }

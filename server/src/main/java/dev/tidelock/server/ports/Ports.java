@@ -1,7 +1,6 @@
 package dev.tidelock.server.ports;
 
 import dev.tidelock.client.proto.Redirect;
-import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
@@ -129,13 +128,15 @@ public final class Ports {
      *
      * @param thread the one thread that uses the session and hears its responses; it is the caller's
      */
-    public @Nullable ShardSession open(PortClient client, Route route, Executor thread, Consumer<Response> listener) {
+    public @Nullable ShardSession open(
+            PortClient client, Route route, Executor thread, Consumer<PortResponse> listener) {
         boolean repeatsPuts = client.open().getReconnects() && client.operation() != Operation.TAKE;
         return open(client, repeatsPuts ? Opening.Kind.REPEATING_STREAM : Opening.Kind.STREAM, route, thread, listener);
     }
 
     @Nullable
-    ShardSession open(PortClient client, Opening.Kind kind, Route route, Executor thread, Consumer<Response> listener) {
+    ShardSession open(
+            PortClient client, Opening.Kind kind, Route route, Executor thread, Consumer<PortResponse> listener) {
         Leadership leadership = member.leadership(route.shard());
         if (leadership == null) {
             return null;

@@ -33,7 +33,7 @@ public final class ShardSession {
     private final int shard;
     private final Leadership leadership;
     private final Executor thread;
-    private final Consumer<Response> listener;
+    private final Consumer<PortResponse> listener;
     private Runnable stopWatchingTerm = () -> {};
     private Runnable stopWatchingSuccessors = () -> {};
     private boolean stream;
@@ -52,7 +52,7 @@ public final class ShardSession {
             Route route,
             Leadership leadership,
             Executor thread,
-            Consumer<Response> listener) {
+            Consumer<PortResponse> listener) {
         this.ports = ports;
         this.client = client;
         this.port = new PortName(client.connector(), client.port());
@@ -81,7 +81,7 @@ public final class ShardSession {
     }
 
     /** From the shard's thread. */
-    private void handOver(Response response) {
+    private void handOver(PortResponse response) {
         inTransit.incrementAndGet();
         thread.execute(() -> {
             try {
@@ -209,6 +209,11 @@ public final class ShardSession {
     }
 
     private void deliver(Response response) {
+        deliver(PortResponse.of(response));
+    }
+
+    private void deliver(PortResponse whole) {
+        Response response = whole.rest();
         if (closed || ended) {
             return;
         }
@@ -224,14 +229,12 @@ public final class ShardSession {
         opened |= response.hasOpened();
         ended = response.hasError() || response.hasRedirect();
         if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
-            listener.accept(response.toBuilder().clearError().build());
+            listener.accept(whole.withRest(response.toBuilder().clearError()));
             explainMissingPort();
         } else if (stream && response.getError().getGeneration() != Opening.ANY_GENERATION) {
-            listener.accept(response.toBuilder()
-                    .setError(Handshake.explain(response.getError()))
-                    .build());
+            listener.accept(whole.withRest(response.toBuilder().setError(Handshake.explain(response.getError()))));
         } else {
-            listener.accept(response);
+            listener.accept(whole);
         }
     }
 
@@ -241,7 +244,7 @@ public final class ShardSession {
                 .whenCompleteAsync(
                         (now, thrown) -> {
                             if (!closed) {
-                                listener.accept(thrown == null ? sendOn(now) : lastResponse(thrown));
+                                listener.accept(PortResponse.of(thrown == null ? sendOn(now) : lastResponse(thrown)));
                             }
                         },
                         thread);

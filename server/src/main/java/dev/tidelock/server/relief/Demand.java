@@ -1,5 +1,6 @@
 package dev.tidelock.server.relief;
 
+import dev.tidelock.server.ports.Completions;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,9 +38,9 @@ final class Demand {
     }
 
     void answered(Completions answers) {
-        bytes += answers.bytes();
+        bytes += answers.itemBytes();
         items += answers.count();
-        lastAnswered = Math.max(lastAnswered, answers.lastSeq());
+        lastAnswered = Math.max(lastAnswered, answers.highestSeq());
     }
 
     long lastAnswered() {

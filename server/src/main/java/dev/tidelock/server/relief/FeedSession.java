@@ -4,7 +4,8 @@ import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.model.Value;
-import dev.tidelock.server.ports.Runs;
+import dev.tidelock.server.ports.Completions;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,13 +21,11 @@ public final class FeedSession implements LocalCopy.Sink {
     private static final long GATHERING_MILLIS = 10;
 
     private final ScheduledExecutorService thread;
-    private final Consumer<Response> reader;
+    private final Consumer<PortResponse> reader;
     private Runnable stop = () -> {};
 
     // Guarded by this.
-    private final Runs runs = new Runs();
-    private Response.Builder response = Response.newBuilder();
-    private int bytes;
+    private Completions gathered = new Completions();
     private @Nullable Future<?> sending;
     private boolean hurried;
 
@@ -34,7 +33,7 @@ public final class FeedSession implements LocalCopy.Sink {
     private boolean blocked;
     private boolean overdue;
 
-    FeedSession(ScheduledExecutorService thread, Consumer<Response> reader) {
+    FeedSession(ScheduledExecutorService thread, Consumer<PortResponse> reader) {
         this.thread = thread;
         this.reader = reader;
     }
@@ -58,52 +57,49 @@ public final class FeedSession implements LocalCopy.Sink {
 
     @Override
     public synchronized boolean hasRoom() {
-        return bytes <= Runs.RESPONSE_BYTES;
+        return gathered.mostBytes() <= Completions.RESPONSE_BYTES;
     }
 
     @Override
     public synchronized void completed(long seq, long step, boolean negotiated, Value value) {
-        runs.add(response, seq, step, negotiated, value);
-        bytes += value.size() + Runs.BYTES_PER_ANSWER;
+        gathered.add(seq, step, negotiated, value);
     }
 
     @Override
     public synchronized void flush() {
-        if (bytes >= Runs.GATHERED_BYTES && !hurried) {
+        if (gathered.mostBytes() >= Completions.GATHERED_BYTES && !hurried) {
             hurried = true;
             thread.execute(this::send);
-        } else if (bytes > 0 && !hurried && sending == null) {
+        } else if (gathered.count() > 0 && !hurried && sending == null) {
             sending = thread.schedule(this::send, GATHERING_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     @Override
     public void ended() {
-        thread.execute(() -> reader.accept(END));
+        thread.execute(() -> reader.accept(PortResponse.of(END)));
     }
 
     private void send() {
         overdue = blocked;
-        Response due = blocked ? null : takeDue();
+        PortResponse due = blocked ? null : takeDue();
         if (due != null) {
             blocked = true;
             reader.accept(due);
         }
     }
 
-    private synchronized @Nullable Response takeDue() {
-        if (bytes == 0) {
+    private synchronized @Nullable PortResponse takeDue() {
+        if (gathered.count() == 0) {
             return null;
         }
         if (sending != null) {
             sending.cancel(false);
         }
-        runs.end(response);
-        Response gathered = response.build();
-        response = Response.newBuilder();
-        bytes = 0;
+        var due = new PortResponse(gathered, Response.getDefaultInstance());
+        gathered = new Completions();
         sending = null;
         hurried = false;
-        return gathered;
+        return due;
     }
 }

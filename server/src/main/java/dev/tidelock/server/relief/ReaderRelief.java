@@ -4,6 +4,8 @@ import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
+import dev.tidelock.server.ports.Completions;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ public final class ReaderRelief {
     }
 
     private final Surroundings surroundings;
-    private final Consumer<Response> reader;
+    private final Consumer<PortResponse> reader;
     private final Demand demand;
 
     /** Null while there is no feed. */
@@ -69,7 +71,7 @@ public final class ReaderRelief {
     private long doneSaved;
     private long doneReported;
 
-    ReaderRelief(Surroundings surroundings, long leastBytesPerSecond, Consumer<Response> reader) {
+    ReaderRelief(Surroundings surroundings, long leastBytesPerSecond, Consumer<PortResponse> reader) {
         this.surroundings = surroundings;
         this.reader = reader;
         lookedAtNanos = surroundings.nowNanos();
@@ -101,23 +103,25 @@ public final class ReaderRelief {
     }
 
     /** Takes each of the shard's responses. */
-    public void answer(Response response) {
+    public void answer(PortResponse response) {
         long nowNanos = nowNanos();
-        Completions completions = Completions.of(response);
+        Completions completions = response.completions();
         demand.answered(completions);
-        doneSaved = Math.max(doneSaved, response.getDoneSaved());
-        if (response.hasOpened()) {
-            firstNewSeq = response.getOpened().getNextSeq();
+        doneSaved = Math.max(doneSaved, response.rest().getDoneSaved());
+        if (response.rest().hasOpened()) {
+            firstNewSeq = response.rest().getOpened().getNextSeq();
         }
         Unconfirmed fed = unconfirmed;
-        if (fed != null && (response.getNotCompletedCount() > 0 || response.hasError())) {
+        if (fed != null
+                && (response.rest().getNotCompletedCount() > 0
+                        || response.rest().hasError())) {
             // These must not overtake the items before them.
             fed.release();
             send(response);
-        } else if (fed != null && completions.count() > 0 && completions.firstSeq() >= firstFedSeq) {
+        } else if (fed != null && completions.count() > 0 && completions.lowestSeq() >= firstFedSeq) {
             answeredAtNanos = nowNanos;
             announced = false;
-            fed.add(response, completions.lastSeq(), nowNanos);
+            fed.add(response, completions.highestSeq(), nowNanos);
             reportAwaitedDone();
         } else {
             send(response);
@@ -188,7 +192,7 @@ public final class ReaderRelief {
         unconfirmed = new Unconfirmed(this::send);
         troubledAtNanos = nowNanos;
         lapses = 0;
-        send(Response.newBuilder().setFeed(feed).build());
+        send(PortResponse.of(Response.newBuilder().setFeed(feed).build()));
     }
 
     private void endFeed(boolean failed, long nowNanos) {
@@ -201,18 +205,19 @@ public final class ReaderRelief {
         restEndsNanos = nowNanos + restNanos;
         restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
         fed.release();
-        send(Response.newBuilder().setFeed(Feed.getDefaultInstance()).build());
+        send(PortResponse.of(
+                Response.newBuilder().setFeed(Feed.getDefaultInstance()).build()));
     }
 
     private void reportAwaitedDone() {
         if (doneReported < doneAwaited && doneReported < doneSaved) {
-            send(Response.getDefaultInstance());
+            send(PortResponse.of(Response.getDefaultInstance()));
         }
     }
 
-    private void send(Response response) {
-        boolean owesDone = Math.max(doneReported, response.getDoneSaved()) < doneSaved;
+    private void send(PortResponse response) {
+        boolean owesDone = Math.max(doneReported, response.rest().getDoneSaved()) < doneSaved;
         doneReported = doneSaved;
-        reader.accept(owesDone ? response.toBuilder().setDoneSaved(doneSaved).build() : response);
+        reader.accept(owesDone ? response.withRest(response.rest().toBuilder().setDoneSaved(doneSaved)) : response);
     }
 }

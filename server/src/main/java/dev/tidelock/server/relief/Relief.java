@@ -1,12 +1,12 @@
 package dev.tidelock.server.relief;
 
 import dev.tidelock.client.proto.Feed;
-import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortClient;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -30,20 +30,20 @@ public final class Relief {
     }
 
     /** Counts a response towards this server's load. */
-    public void sent(Response response) {
-        metrics.sentToStream(response.getSerializedSize());
-        venue.output().sentToClient(response.getSerializedSize());
+    public void sent(int bytes) {
+        metrics.sentToStream(bytes);
+        venue.output().sentToClient(bytes);
     }
 
     /** On the leader, for a reader that accepts feeds. Null if they are off. */
     public @Nullable ReaderRelief relieve(
-            int shard, String near, ScheduledExecutorService thread, Consumer<Response> reader) {
+            int shard, String near, ScheduledExecutorService thread, Consumer<PortResponse> reader) {
         return Output.HEAVY_READER_BYTES_PER_SECOND == 0 ? null : new Reservation(shard, near, thread, reader).relief;
     }
 
     /** On a follower. Null if it has no such copy, or would end up sending more than the leader that it relieves. */
     public @Nullable FeedSession feed(
-            PortClient client, Feed feed, ScheduledExecutorService thread, Consumer<Response> reader) {
+            PortClient client, Feed feed, ScheduledExecutorService thread, Consumer<PortResponse> reader) {
         LocalCopy copy = venue.copy(feed.getShard());
         if (copy == null
                 || venue.leadership(feed.getShard()) != null
@@ -68,7 +68,7 @@ public final class Relief {
         private @Nullable Future<?> ticking;
         private String lastFailed = "";
 
-        Reservation(int shard, String near, ScheduledExecutorService thread, Consumer<Response> reader) {
+        Reservation(int shard, String near, ScheduledExecutorService thread, Consumer<PortResponse> reader) {
             this.shard = shard;
             this.near = near;
             this.thread = thread;

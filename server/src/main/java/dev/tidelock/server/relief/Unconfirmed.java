@@ -1,6 +1,6 @@
 package dev.tidelock.server.relief;
 
-import dev.tidelock.client.proto.Response;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,16 +17,16 @@ final class Unconfirmed {
 
     private record Answer(long lastSeq, long atNanos) {}
 
-    private final Consumer<Response> reader;
+    private final Consumer<PortResponse> reader;
     private final ArrayDeque<Answer> answers = new ArrayDeque<>();
 
     /** The responses of the newest answers. Their values are ones that the shard keeps anyway. */
-    private final ArrayDeque<Response> withheld = new ArrayDeque<>();
+    private final ArrayDeque<PortResponse> withheld = new ArrayDeque<>();
 
     private long received;
     private boolean withholding;
 
-    Unconfirmed(Consumer<Response> reader) {
+    Unconfirmed(Consumer<PortResponse> reader) {
         this.reader = reader;
     }
 
@@ -42,7 +42,7 @@ final class Unconfirmed {
         return received;
     }
 
-    void add(Response response, long lastSeq, long nowNanos) {
+    void add(PortResponse response, long lastSeq, long nowNanos) {
         answers.add(new Answer(lastSeq, nowNanos));
         if (withholding) {
             withheld.add(response);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,9 +13,9 @@ import org.junit.jupiter.api.Test;
 
 class UnsentTest {
     /** It counts as a mebibyte. */
-    private static final Response REFUSALS = Response.newBuilder()
+    private static final PortResponse REFUSALS = PortResponse.of(Response.newBuilder()
             .addAllNotCompleted(Collections.nCopies(8192, NotCompleted.getDefaultInstance()))
-            .build();
+            .build());
 
     private final SharedPool budget = new SharedPool(() -> 4 << 20);
     private final List<String> shed = new ArrayList<>();

@@ -3,12 +3,13 @@ package dev.tidelock.server.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.ports.Completions;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,33 +28,29 @@ class WaitingPutsTest {
         modest.add(puts(1), WaitingPuts.ASSURED_BYTES);
         assertThat(modest.hasRoom()).isTrue();
 
-        greedy.answered(Response.newBuilder()
-                .addCompleted(Completed.newBuilder().setFirstSeq(10).addSteps(1))
-                .build());
+        greedy.answered(completed(10));
         assertThat(greedy.hasRoom()).isFalse();
-        greedy.answered(Response.newBuilder()
+        greedy.answered(PortResponse.of(Response.newBuilder()
                 .addNotCompleted(NotCompleted.newBuilder().setSeq(11).setUnknown("timeout"))
-                .build());
+                .build()));
         assertThat(greedy.hasRoom()).isTrue();
         assertThat(budget.usedBytes()).isEqualTo(WaitingPuts.ASSURED_BYTES);
     }
 
     @Test
     void aStreamIsReadWhileItsNextPutIsMissing() {
-        greedy.answered(Response.newBuilder()
+        greedy.answered(PortResponse.of(Response.newBuilder()
                 .setOpened(Opened.newBuilder().setNextSeq(1))
-                .build());
+                .build()));
         greedy.add(puts(1), 10);
         greedy.add(puts(2), 10);
         greedy.add(puts(3), 2 * MEBIBYTE);
-        greedy.answered(Response.newBuilder()
+        greedy.answered(PortResponse.of(Response.newBuilder()
                 .addNotCompleted(NotCompleted.newBuilder().setSeq(2).setUnknown("an earlier seq is still waiting"))
-                .build());
+                .build()));
         assertThat(greedy.hasRoom()).isFalse();
 
-        greedy.answered(Response.newBuilder()
-                .addCompleted(Completed.newBuilder().setFirstSeq(1).addSteps(1))
-                .build());
+        greedy.answered(completed(1));
         assertThat(greedy.hasRoom()).isTrue();
         greedy.add(puts(4), 10);
         assertThat(greedy.hasRoom()).isTrue();
@@ -64,5 +61,11 @@ class WaitingPutsTest {
     private static List<Puts> puts(long seq) {
         return List.of(
                 Puts.newBuilder().setFirstSeq(seq).addValues(ByteString.EMPTY).build());
+    }
+
+    private static PortResponse completed(long seq) {
+        var completions = new Completions();
+        completions.add(seq, 1, false, null);
+        return new PortResponse(completions, Response.getDefaultInstance());
     }
 }

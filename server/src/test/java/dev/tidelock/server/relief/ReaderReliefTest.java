@@ -3,13 +3,15 @@ package dev.tidelock.server.relief;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Feed;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
+import dev.tidelock.model.Value;
+import dev.tidelock.server.ports.Completions;
+import dev.tidelock.server.ports.PortResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +69,9 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
 
     @Test
     void aReaderIsNotFedWhileItReadsKeptOutcomes() {
-        relief.answer(Response.newBuilder()
+        relief.answer(PortResponse.of(Response.newBuilder()
                 .setOpened(Opened.newBuilder().setNextSeq(301))
-                .build());
+                .build()));
         flow(4_000, HEAVY, 30);
         assertThat(offeredAtMillis).singleElement().matches(millis -> millis > 3_000);
     }
@@ -117,9 +119,9 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     void aRefusalDoesNotOvertakeWithheldItems() {
         flow(1_000, HEAVY, 30);
         sent.clear();
-        relief.answer(Response.newBuilder()
+        relief.answer(PortResponse.of(Response.newBuilder()
                 .addNotCompleted(NotCompleted.newBuilder().setSeq(answered + 1).setRefused("timeout"))
-                .build());
+                .build()));
         assertThat(sent).hasSizeGreaterThan(1);
         assertThat(sent.getLast().getNotCompletedCount()).isOne();
         assertThat(reachedAtMillis).hasSize((int) answered);
@@ -129,7 +131,7 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     void aRepeatOfAConfirmedTakeIsAnswered() {
         flow(1_000, HEAVY, 30);
         relief.hear(takes(answered - 20, 1));
-        relief.answer(item(answered - 20, HEAVY).build());
+        relief.answer(item(answered - 20, HEAVY));
         assertThat(sent.getLast().getCompleted(0).getFirstSeq()).isEqualTo(answered - 20);
     }
 
@@ -138,10 +140,10 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         flow(1_000, HEAVY, 30);
         sent.clear();
         relief.hear(Request.newBuilder().setDone(50).build());
-        relief.answer(item(++answered, HEAVY).setDoneSaved(50).build());
+        relief.answer(item(++answered, HEAVY).withRest(Response.newBuilder().setDoneSaved(50)));
         assertThat(sent).isEmpty();
         relief.hear(Request.newBuilder().setDone(60).setPing(true).build());
-        relief.answer(item(++answered, HEAVY).setDoneSaved(60).build());
+        relief.answer(item(++answered, HEAVY).withRest(Response.newBuilder().setDoneSaved(60)));
         assertThat(sent).extracting(Response::getDoneSaved).containsExactly(50L, 60L);
         assertThat(sent).allMatch(response -> response.getCompletedCount() == 0);
     }
@@ -165,7 +167,7 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
                 asked = answered + stock;
             }
             answeredAtMillis.put(++answered, nowMillis);
-            relief.answer(item(answered, itemBytes).build());
+            relief.answer(item(answered, itemBytes));
             if (reserved && feedLagMillis != SILENT && nowMillis % 50 == 0) {
                 long received = Math.max(0, answered - feedLagMillis / 10);
                 for (long seq = received; seq > Math.max(0, received - 100); seq--) {
@@ -188,7 +190,8 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         return reachedAtMillis.getOrDefault(seq, nowMillis) - answeredAtMillis.getOrDefault(seq, 0L);
     }
 
-    private void send(Response response) {
+    private void send(PortResponse whole) {
+        Response response = whole.toMessage();
         sent.add(response);
         response.getCompletedList().forEach(run -> reachedAtMillis.putIfAbsent(run.getFirstSeq(), nowMillis));
     }
@@ -199,12 +202,10 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
                 .build();
     }
 
-    private static Response.Builder item(long seq, int bytes) {
-        return Response.newBuilder()
-                .addCompleted(Completed.newBuilder()
-                        .setFirstSeq(seq)
-                        .addSteps(seq)
-                        .addValues(ByteString.copyFrom(new byte[bytes])));
+    private static PortResponse item(long seq, int bytes) {
+        var completions = new Completions();
+        completions.add(seq, seq, false, new Value(ByteString.copyFrom(new byte[bytes]), true));
+        return new PortResponse(completions, Response.getDefaultInstance());
     }
 
     @Override

@@ -1,0 +1,37 @@
+package dev.tidelock.server.ports;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.tidelock.client.proto.Response;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** A {@link Response} on its way to a client, as its completed operations and the {@code rest}. Nothing is added to it any more. */
+public record PortResponse(Completions completions, Response rest) {
+    /** Most of a longer item passes the buffer by, and so is copied only once. */
+    private static final int BUFFER_BYTES = 128;
+
+    public static PortResponse of(Response whole) {
+        return new PortResponse(new Completions(), whole);
+    }
+
+    public PortResponse withRest(Response.Builder other) {
+        return new PortResponse(completions, other.build());
+    }
+
+    public int encodedBytes() {
+        return completions.encodedBytes() + rest.getSerializedSize();
+    }
+
+    public void writeTo(OutputStream target) throws IOException {
+        var out = CodedOutputStream.newInstance(target, BUFFER_BYTES);
+        rest.writeTo(out);
+        completions.writeTo(out);
+        out.flush();
+    }
+
+    public Response toMessage() {
+        Response.Builder whole = rest.toBuilder();
+        completions.addTo(whole);
+        return whole.build();
+    }
+}
