@@ -42,7 +42,10 @@ final class Demands {
                 .collect(Collectors.toSet());
         demands.keySet().removeIf(part -> !deployed.contains(part.deployment()));
         for (ServerLoad load : loads) {
-            double surplusShare = surplusShare(load);
+            double firing = firing(load);
+            double running = running(load.usage());
+            double explained = firing + load.led().size() * Costs.leadingRecords(Costs.RECORDS);
+            double surplus = Math.max(0, running - TOLERATED * explained);
             for (ServerLoad.PartLoad part : load.parts()) {
                 Deployment deployment = catalog.deployed(part.connector());
                 Layout.PartPlace place =
@@ -51,15 +54,18 @@ final class Demands {
                                 : deployment.layout().part(part.shard());
                 Traffic traffic = part.traffic();
                 if (place != null && traffic != null && !disturbed.contains(part.connector())) {
+                    double share = firing == 0 ? 0 : Costs.firing(traffic) / firing;
                     Demand measured = new Demand(
                             traffic,
-                            surplusShare * Costs.firing(traffic),
+                            share * surplus,
+                            share * running,
                             part.clientSite(),
                             part.buffers().bytes());
                     demands.compute(
                             new PartName(part.deployment(), place.origin()),
                             (_, known) -> smoothed(
-                                    Objects.requireNonNullElse(known, new Demand(traffic, 0, null, 0)),
+                                    Objects.requireNonNullElse(
+                                            known, new Demand(traffic, 0, measured.engine(), null, 0)),
                                     measured,
                                     seconds));
                 }
@@ -75,23 +81,24 @@ final class Demands {
         return new Demand(
                 known.traffic().towards(measured.traffic(), weight),
                 known.surplus() - Math.expm1(-seconds / SURPLUS_SECONDS) * (measured.surplus() - known.surplus()),
+                known.engine() + weight * (measured.engine() - known.engine()),
                 measured.clientSite(),
                 measured.backlogBytes());
     }
 
-    /** The server's unexplained engine time, as a multiple of what its traffic explains. */
-    private static double surplusShare(ServerLoad load) {
-        double firing = load.parts().stream()
+    /** The cores that the server's engines should take, to go by their traffic. */
+    private static double firing(ServerLoad load) {
+        return load.parts().stream()
                 .map(ServerLoad.PartLoad::traffic)
                 .filter(Objects::nonNull)
                 .mapToDouble(Costs::firing)
                 .sum();
-        Usage usage = load.usage();
-        if (firing == 0 || usage.cpu() <= 0) {
-            return 0;
-        }
-        double running = usage.engines() * usage.cpu() / (usage.cpu() + usage.waiting());
-        double explained = firing + load.led().size() * Costs.leadingRecords(Costs.RECORDS);
-        return Math.max(0, Math.min(running, usage.cpu()) - TOLERATED * explained) / firing;
+    }
+
+    /** The cores that they did take, without their waits for one. */
+    private static double running(Usage usage) {
+        return usage.cpu() <= 0
+                ? 0
+                : Math.min(usage.cpu(), usage.engines() * usage.cpu() / (usage.cpu() + usage.waiting()));
     }
 }

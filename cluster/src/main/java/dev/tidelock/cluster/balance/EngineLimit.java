@@ -17,17 +17,16 @@ final class EngineLimit {
     /** The engines count alone once their mean is this many cores. No move changes the mean, so none undoes another. */
     private static final double BUSY_CORES = 0.3;
 
-    /** A server does about this many times its engine's work, so the planner's limits keep their meaning. */
-    private static final double WEIGHT = 4;
+    /** An engine that runs four fifths of the time is full, as a server is at two cores. */
+    private static final double WEIGHT = 2.5;
 
     private EngineLimit() {}
 
     /** The picture with only the engines' work in it if they are the limit, or else as it is. */
     static Picture applyTo(Picture picture) {
         Map<String, Double> capacities = picture.capacities();
-        double firing = picture.demands().values().stream()
-                .mapToDouble(EngineLimit::cores)
-                .sum();
+        double firing =
+                picture.demands().values().stream().mapToDouble(Demand::engine).sum();
         if (capacities.isEmpty()
                 || firing < BUSY_CORES * picture.leaders().size()
                 || Quantiles.median().compute(capacities.values()) <= ROOMY_CORES) {
@@ -53,12 +52,9 @@ final class EngineLimit {
         double uses = Math.min(demand.traffic().uses(), Costs.RECORDS);
         return new Demand(
                 new Traffic(0, 0, 0, uses, 0, 0, 0, 0),
-                WEIGHT * cores(demand),
+                WEIGHT * demand.engine(),
+                demand.engine(),
                 demand.clientSite(),
                 demand.backlogBytes());
-    }
-
-    private static double cores(Demand demand) {
-        return Costs.firing(demand.traffic()) + demand.surplus();
     }
 }

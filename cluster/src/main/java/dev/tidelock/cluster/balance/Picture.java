@@ -38,10 +38,16 @@ record Picture(
      * What a part asks of the machines that run it.
      *
      * @param surplus cores that its engine takes beyond what its traffic explains, as dear expressions do
+     * @param engine its share of the cores that its engine was measured to take
      * @param clientSite where most of its clients are, if that is known
      * @param backlogBytes what its buffers hold, which a move would have to copy
      */
-    record Demand(Traffic traffic, double surplus, @Nullable String clientSite, long backlogBytes) {
-        static final Demand NONE = new Demand(Traffic.NONE, 0, null, 0);
+    record Demand(
+            Traffic traffic,
+            double surplus,
+            double engine,
+            @Nullable String clientSite,
+            long backlogBytes) {
+        static final Demand NONE = new Demand(Traffic.NONE, 0, 0, null, 0);
     }
 }

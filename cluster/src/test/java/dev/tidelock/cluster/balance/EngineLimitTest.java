@@ -16,7 +16,7 @@ class EngineLimitTest {
 
     @Test
     void busyEnginesOnRoomyMachinesAreWeighedWithoutTheirClients() {
-        Picture whole = picture(2, 100_000);
+        Picture whole = picture(2, 100_000, 0.25);
         assertThat(cost(whole, FAST)).isLessThan(cost(whole, TALKATIVE));
 
         Picture engines = EngineLimit.applyTo(whole);
@@ -25,9 +25,19 @@ class EngineLimitTest {
 
     @Test
     void smallMachinesAndIdleEnginesAreWeighedWhole() {
-        for (Picture whole : List.of(picture(1, 100_000), picture(2, 10_000))) {
+        for (Picture whole : List.of(picture(1, 100_000, 0.25), picture(2, 10_000, 0.025))) {
             assertThat(EngineLimit.applyTo(whole)).isSameAs(whole);
         }
+    }
+
+    @Test
+    void enginesAreBusyByTheirMeasuredTimeWhateverTheirTraffic() {
+        Picture dearSteps = picture(2, 10_000, 0.25);
+        assertThat(cost(EngineLimit.applyTo(dearSteps), FAST))
+                .isGreaterThan(cost(EngineLimit.applyTo(dearSteps), TALKATIVE));
+
+        Picture cheapSteps = picture(2, 100_000, 0.025);
+        assertThat(EngineLimit.applyTo(cheapSteps)).isSameAs(cheapSteps);
     }
 
     private static double cost(Picture picture, PartName part) {
@@ -35,14 +45,14 @@ class EngineLimitTest {
         return Costs.leading(demand.traffic(), 0) + demand.surplus();
     }
 
-    private static Picture picture(double capacity, double steps) {
+    private static Picture picture(double capacity, double steps, double engine) {
         return new Picture(
                 Catalog.EMPTY,
                 Map.of("m", capacity),
                 Map.of(),
                 Set.of("s"),
                 Map.of(1, "s"),
-                Map.of(TALKATIVE, demand(steps, 20_000), FAST, demand(2 * steps, 100)),
+                Map.of(TALKATIVE, demand(steps, 20_000, engine), FAST, demand(2 * steps, 100, 2 * engine)),
                 List.of(),
                 Set.of(),
                 Set.of(),
@@ -51,7 +61,7 @@ class EngineLimitTest {
                 Set.of());
     }
 
-    private static Demand demand(double steps, double messages) {
-        return new Demand(new Traffic(steps, steps, steps, 2 * steps, messages, 0, 0, 0), 0, null, 0);
+    private static Demand demand(double steps, double messages, double engine) {
+        return new Demand(new Traffic(steps, steps, steps, 2 * steps, messages, 0, 0, 0), 0, engine, null, 0);
     }
 }
