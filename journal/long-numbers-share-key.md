@@ -3,5 +3,6 @@
 - **Found by** an independent model checker: `faults/long_numbers_share_key.py`. The ids 9223372036854775809 and 9223372036854775810 left as one
   group, whose key was neither. So did two numbers of 20 digits. No release had this.
 - **Cause.** CEL gets an integer beyond 64 bits as a double, and the key was that double's text.
-- **Fix.** A double of 2^63 or more is no key. The put is refused, or the item set aside, and the error says to send a string.
-- **Rejected.** The item's own digits would be exact, but only a key that merely picks a field can be traced to them.
+- **First fix.** A double of 2^63 or more was refused as a key, since only a key that merely picks a field seemed traceable to the item's digits. That shut out unsigned 64-bit ids.
+- **Fix.** Such a key is the item's own number that rounds to it. If there are several, the expression runs again with those as strings, and shows which one it picks.
+  It fails only if it computes with one of several, so that the key cannot be traced.

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
 public interface Ends {
+    /** See {@link #groupRoom}. */
+    int AMPLE = Integer.MAX_VALUE;
+
     /** None is ready, and that is certain. */
     Ends IDLE = new Ends() {
         @Override
@@ -42,9 +45,12 @@ public interface Ends {
     /** Whether a step may use the end now: a source has an item, a sink has room or drops, a cell is not held. */
     boolean ready(int end);
 
-    /** Whether a join's ready input has room for this very item. Its automaton is woken when that may have changed. */
-    default boolean accepts(int end, Value item) {
-        return true;
+    /**
+     * How many groups a step may open in a join, if it gives this very item to that ready input. It is {@link #AMPLE} if the item opens none,
+     * or if no step could open too many. Its automaton is woken when that may have changed.
+     */
+    default int groupRoom(int end, Value item) {
+        return AMPLE;
     }
 
     /** Whether a lossy sink has no room, as far as is known. Its automaton is woken when it gets some. */

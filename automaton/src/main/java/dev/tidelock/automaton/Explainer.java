@@ -43,12 +43,12 @@ final class Explainer implements View {
     }
 
     @Override
-    public boolean accepts(int sink, Value item) {
-        boolean accepts = supposed.contains(sink) || actual.accepts(sink, item);
-        if (!accepts) {
+    public int groupRoom(int sink, Value item) {
+        int room = supposed.contains(sink) ? Ends.AMPLE : actual.groupRoom(sink, item);
+        if (room != Ends.AMPLE) {
             refusing.set(sink);
         }
-        return accepts;
+        return room;
     }
 
     @Override

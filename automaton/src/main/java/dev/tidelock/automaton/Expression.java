@@ -95,9 +95,10 @@ final class Expression {
         return checking;
     }
 
-    /** Whether it checks for a buffer that has room for some items and not for others. */
-    boolean isSelective() {
-        return check != null && check.selective;
+    /** Null unless it checks for a join, which has room for some items and not for others. */
+    @Nullable
+    Keys joinKeys() {
+        return check != null && check.selective ? check.keys : null;
     }
 
     /** The expression that looks into the item: this one, or the key that it checks. */

@@ -55,8 +55,6 @@ public final class Expressions {
                     CelExtensions.lists(),
                     CelExtensions.optional(),
                     new UntypedMacros())
-            .addRuntimeLibraries(
-                    CelExtensions.strings(), CelExtensions.math(), CelExtensions.lists(), CelExtensions.optional())
             .build();
 
     private static final Cache<Source, Expression> COMPILED = CacheBuilder.newBuilder()

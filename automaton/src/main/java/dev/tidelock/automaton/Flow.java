@@ -5,10 +5,14 @@ import static dev.tidelock.automaton.Colouring.LOSE;
 import static dev.tidelock.automaton.Colouring.PASS;
 import static dev.tidelock.automaton.Colouring.PENDING;
 
+import com.google.common.collect.Sets;
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -283,14 +287,41 @@ final class Flow {
         }
     }
 
-    /** Only the join's input reads the output of its check. */
-    private boolean hasRoomBehind(int check, Value item) {
+    /** Gives the item to the join behind that check, unless the step would then open more groups than fit. */
+    private void enterJoin(int check, Value item, int origin, int cause) {
         int sink = circuit.atomOf[circuit.readers[circuit.nodeOf[circuit.firstOutput[check]]][0]];
-        boolean refused = view.usable(sink) && !view.accepts(sink, item);
-        if (refused) {
-            colouring.reads.add(sink);
+        int room = view.usable(sink) ? view.groupRoom(sink, item) : Ends.AMPLE;
+        if (room != Ends.AMPLE) {
+            Keys keys = Objects.requireNonNull(circuit.expression(check).joinKeys());
+            Set<String> opened = Sets.newHashSet(keys.of(item));
+            int causes = cause;
+            for (int other = 0; other < circuit.ends && opened.size() <= room; other++) {
+                if (opensGroupBeside(other, sink)) {
+                    opened.add(keys.of(colouring.value(circuit.firstNode(other))));
+                    causes = colouring.causes.union(causes, colouring.nodeCause[circuit.firstNode(other)]);
+                    colouring.reads.add(other);
+                }
+            }
+            if (opened.size() > room) {
+                colouring.reads.add(sink);
+                fail(causes, circuit.firstNode(check));
+                return;
+            }
         }
-        return !refused;
+        write(circuit.firstOutput[check], item, origin, cause);
+    }
+
+    /** Whether the end is another input of the same join, and has been given an item that is no partner. */
+    private boolean opensGroupBeside(int end, int input) {
+        if (circuit.end(end).kind() != End.Kind.PUSH) {
+            return false;
+        }
+        int node = circuit.firstNode(end);
+        return colouring.flows(node)
+                && Buffer.nameAt(circuit.end(end).name())
+                        .equals(Buffer.nameAt(circuit.end(input).name()))
+                && !View.unknown(colouring.value(node))
+                && view.groupRoom(end, colouring.value(node)) != Ends.AMPLE;
     }
 
     private void evaluate(int atom, int node, int cause) {
@@ -318,10 +349,10 @@ final class Flow {
             return;
         }
         colouring.setMode(atom, result == null ? LOSE : PASS, cause);
-        if (result == null
-                ? mustPass(atom)
-                : (atom == droppingFilter || (expression.isSelective() && !hasRoomBehind(atom, item)))) {
+        if (result == null ? mustPass(atom) : atom == droppingFilter) {
             fail(cause, node);
+        } else if (expression.joinKeys() != null) {
+            enterJoin(atom, item, origin, cause);
         } else if (result != null) {
             write(circuit.firstOutput[atom], result, origin, cause);
         }

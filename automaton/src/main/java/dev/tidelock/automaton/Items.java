@@ -142,7 +142,7 @@ final class Items {
         return new Value(bytes.toByteString(), false);
     }
 
-    private static JsonParser parser(Value item) throws IOException {
+    static JsonParser parser(Value item) throws IOException {
         if (item.opaque()) {
             throw new IOException(OPAQUE);
         }

@@ -1,12 +1,19 @@
 package dev.tidelock.automaton;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.UnsignedLong;
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +47,8 @@ public final class Keys {
             var _ = Json.MAPPER
                     .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readTree(name);
-            return Objects.requireNonNullElse(text(Items.tree(Value.json(name)).root()), quoted(name));
+            Object key = Items.tree(Value.json(name)).root();
+            return isRounded(key) ? digits(name.strip()) : Objects.requireNonNullElse(text(key), quoted(name));
         } catch (IOException _) {
             return quoted(name);
         }
@@ -61,16 +69,54 @@ public final class Keys {
             return found.key();
         }
         Object picked = pick(item);
-        String key = text(picked == null ? expression.evaluate(effort, item) : picked);
+        Object result = picked == null ? expression.evaluate(effort, item) : picked;
+        String key = isRounded(result) ? digits((Double) result, effort, item) : text(result);
         if (key == null) {
-            throw new ExpressionException(
-                    expression.text(),
-                    "a key must be a string or a number between -2^63 and 2^63; send longer numbers as strings");
+            throw new ExpressionException(expression.text(), "a key must be a string or a number");
         }
         if (key.length() <= MOST_KEPT_CHARACTERS) {
             item.keepDecoded(new Found(expression, key));
         }
         return key;
+    }
+
+    private static boolean isRounded(Object result) {
+        return result instanceof Double real && Double.isFinite(real) && Math.abs(real) >= ROUNDED_FROM;
+    }
+
+    /** Those of the item's number that the result was rounded from. If several round alike, the expression picks one of them as strings. */
+    private String digits(double result, Effort effort, Value item) throws ExpressionException {
+        Set<String> sources = new HashSet<>();
+        ByteString quoted = ByteString.EMPTY;
+        int copied = 0;
+        try (JsonParser parser = Items.parser(item)) {
+            for (JsonToken token; (token = parser.nextToken()) != null; ) {
+                if (token.isNumeric() && parser.getDoubleValue() == result) {
+                    String source = parser.getText();
+                    sources.add(source);
+                    int start = (int) parser.currentTokenLocation().getByteOffset();
+                    quoted = quoted.concat(item.bytes().substring(copied, start))
+                            .concat(ByteString.copyFromUtf8(quoted(source)));
+                    copied = start + parser.getTextLength();
+                }
+            }
+        } catch (IOException e) {
+            throw new ExpressionException(expression.text(), String.valueOf(e.getMessage()));
+        }
+        if (sources.size() < 2) {
+            return digits(Iterables.getOnlyElement(sources, Double.toString(result)));
+        }
+        Value withStrings = new Value(quoted.concat(item.bytes().substring(copied)), false);
+        if (expression.evaluate(effort, withStrings) instanceof String picked && sources.contains(picked)) {
+            return digits(picked);
+        }
+        throw new ExpressionException(
+                expression.text(),
+                "the key is computed from one of several numbers that round alike; send them as strings");
+    }
+
+    private static String digits(String number) {
+        return new BigDecimal(number).toBigInteger().toString();
     }
 
     private @Nullable Object pick(Value item) {

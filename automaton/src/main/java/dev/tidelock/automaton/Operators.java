@@ -2,10 +2,14 @@ package dev.tidelock.automaton;
 
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
+import dev.cel.extensions.CelExtensions;
+import dev.cel.extensions.CelListsExtensions;
+import dev.cel.extensions.CelStringExtensions;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelStandardFunctions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,6 +45,14 @@ final class Operators {
                 "double",
                 CelFunctionBinding.from("string_to_double", String.class, Operators::parse),
                 CelFunctionBinding.from("double_to_double", Double.class, real -> real));
+        // Each extension claims the name, so a list whose type was not known would be given to the one for strings.
+        replace(
+                "reverse",
+                CelFunctionBinding.from(
+                        "string_reverse",
+                        String.class,
+                        text -> new StringBuilder(text).reverse().toString()),
+                CelFunctionBinding.from("list_reverse", List.class, list -> List.copyOf(((List<?>) list).reversed())));
     }
 
     static CelBuilder install(CelBuilder builder) {
@@ -51,6 +63,11 @@ final class Operators {
                         .filterFunctions((_, overload) ->
                                 !replaced.contains(overload.toString().toLowerCase(Locale.ROOT)))
                         .build())
+                .addRuntimeLibraries(
+                        CelExtensions.strings(EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REVERSE))),
+                        CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.REVERSE))),
+                        CelExtensions.math(),
+                        CelExtensions.optional())
                 .addFunctionBindings(own);
     }
 

@@ -211,8 +211,8 @@ public final class Prospects {
         }
 
         @Override
-        public boolean accepts(int end, Value item) {
-            return !actual.ready(end) || actual.accepts(end, item);
+        public int groupRoom(int end, Value item) {
+            return actual.ready(end) ? actual.groupRoom(end, item) : AMPLE;
         }
 
         @Override

@@ -389,8 +389,8 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
-        public boolean accepts(int end, Value item) {
-            return ends.accepts(end, item);
+        public int groupRoom(int end, Value item) {
+            return ends.groupRoom(end, item);
         }
 
         @Override

@@ -24,9 +24,9 @@ interface View {
 
     boolean usable(int terminal);
 
-    /** Whether a join's usable input has room for this very item. */
-    default boolean accepts(int sink, Value item) {
-        return true;
+    /** See {@link Ends#groupRoom}. */
+    default int groupRoom(int sink, Value item) {
+        return Ends.AMPLE;
     }
 
     /** Whether a lossy sink would lose what it got. */
@@ -53,8 +53,8 @@ interface View {
         }
 
         @Override
-        public boolean accepts(int sink, Value item) {
-            return ends.accepts(sink, item);
+        public int groupRoom(int sink, Value item) {
+            return ends.groupRoom(sink, item);
         }
 
         @Override
@@ -84,8 +84,8 @@ interface View {
         }
 
         @Override
-        public boolean accepts(int sink, Value item) {
-            return !known(sink) || ends.accepts(sink, item);
+        public int groupRoom(int sink, Value item) {
+            return known(sink) ? ends.groupRoom(sink, item) : Ends.AMPLE;
         }
 
         @Override

@@ -29,6 +29,7 @@ class ExtensionsTest {
             [value.id, ' x '.trim()].join('/').reverse() => "x/24-UKSM"
             '%s weighs %.2f'.format([value.id, value.tonnes]) => "MSKU-42 weighs 2.50"
             [math.greatest(value.bays), math.least(value.tonnes, 7), math.ceil(value.tonnes), math.abs(-4)] => [3,2.5,3.0,4]
+            [value.bays, [value.note, 1]].map(list, list.reverse()) => [[3,1,3],[1,null]]
             value.bays.distinct().sort() => [1,3]
             value.bays.sortBy(bay, -bay).slice(1, 3).reverse() => [1,3]
             [lists.range(2), value.bays].flatten() => [0,1,3,1,3]

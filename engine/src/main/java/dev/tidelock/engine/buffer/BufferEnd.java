@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import dev.tidelock.automaton.Ends;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
@@ -168,13 +169,13 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
-    public boolean accepts(Value item) {
-        return coupling == null || coupling.accepts(item);
+    public int groupRoom(Value item) {
+        return coupling == null ? Ends.AMPLE : coupling.groupRoom(item);
     }
 
     @Override
-    public boolean mayAccept(Value item) {
-        return accepts(item) || requireNonNull(coupling).isCrowded();
+    public int comingGroupRoom(Value item) {
+        return coupling != null && coupling.isCrowded() ? Ends.AMPLE : groupRoom(item);
     }
 
     @Override

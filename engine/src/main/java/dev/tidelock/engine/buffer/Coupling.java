@@ -7,8 +7,8 @@ public interface Coupling {
     /** How many more items an input has places for. */
     long room();
 
-    /** Whether an input that has a place takes this very item. Any thread may ask, and then gets only a guess. */
-    boolean accepts(Value item);
+    /** See {@link dev.tidelock.automaton.Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
+    int groupRoom(Value item);
 
     /** Whether an item that it does not accept may be accepted as soon as the steps under way are over. */
     boolean isCrowded();

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Sieve;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Connector;
@@ -181,14 +182,14 @@ public abstract class LiveEnd {
         return List.of();
     }
 
-    /** See {@link dev.tidelock.automaton.Ends#accepts}. Any thread may ask, and then gets only a guess. */
-    public boolean accepts(Value item) {
-        return true;
+    /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
+    public int groupRoom(Value item) {
+        return Ends.AMPLE;
     }
 
-    /** Whether it accepts the item, or may as soon as the steps under way are over. */
-    public boolean mayAccept(Value item) {
-        return true;
+    /** The most that {@link #groupRoom} may be as soon as the steps under way are over. */
+    public int comingGroupRoom(Value item) {
+        return Ends.AMPLE;
     }
 
     /** The size of the largest value for which a cell has memory. */

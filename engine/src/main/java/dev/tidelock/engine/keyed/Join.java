@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Keys;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.Primitive;
@@ -173,10 +174,12 @@ final class Join implements Kind {
     }
 
     @Override
-    public boolean accepts(int input, Value item) {
-        if (freePlaces() > 0 && hasMemory()) {
-            return true;
-        }
+    public int groupRoom(int input, Value item) {
+        int places = hasMemory() ? Math.clamp(freePlaces(), 0, inlets.size()) : 0;
+        return places == inlets.size() || isPartner(input, item) ? Ends.AMPLE : places;
+    }
+
+    private boolean isPartner(int input, Value item) {
         Line line = isCrowded() ? null : lines.get(keys.of(item));
         return line != null && line.lacking[input] != null && (!table.isOverfull() || line.isCompletedBy(input));
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.automaton.Ends;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.buffer.BufferEnd;
@@ -299,8 +300,8 @@ public final class KeyedBuffer extends Region {
         }
 
         @Override
-        public boolean accepts(Value item) {
-            return end >= store.inputs() || kind.accepts(end, item);
+        public int groupRoom(Value item) {
+            return end < store.inputs() ? kind.groupRoom(end, item) : Ends.AMPLE;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.automaton.Ends;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
@@ -54,8 +55,8 @@ interface Kind {
     /** See {@link Coupling#room}, and likewise for the next five. */
     long room(int input);
 
-    default boolean accepts(int input, Value item) {
-        return true;
+    default int groupRoom(int input, Value item) {
+        return Ends.AMPLE;
     }
 
     default boolean isCrowded() {

@@ -32,8 +32,8 @@ class Outlook implements Ends {
     }
 
     @Override
-    public boolean accepts(int end, Value item) {
-        return view.end(end).mayAccept(item);
+    public int groupRoom(int end, Value item) {
+        return view.end(end).comingGroupRoom(item);
     }
 
     /** What rounds make uncertain will be certain when they are over. */

@@ -7,6 +7,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +39,7 @@ final class Snapshot implements Ends {
 
     private final View view;
     private final List<State> states;
-    private final List<Map.Entry<Integer, Value>> turnedDown = new ArrayList<>(0);
+    private final Map<Map.Entry<Integer, Value>, Integer> scarceRoom = new HashMap<>(0);
 
     Snapshot(View view) {
         this.view = view;
@@ -57,12 +58,12 @@ final class Snapshot implements Ends {
 
     /** A join's table is too large to copy, so the answers are checked afterwards. */
     @Override
-    public boolean accepts(int end, Value item) {
-        boolean accepts = view.accepts(end, item);
-        if (!accepts && turnedDown.size() <= MOST_TURNED_DOWN) {
-            turnedDown.add(Map.entry(end, item));
+    public int groupRoom(int end, Value item) {
+        int room = view.groupRoom(end, item);
+        if (room != AMPLE && (room > 0 || scarceRoom.size() <= MOST_TURNED_DOWN)) {
+            scarceRoom.put(Map.entry(end, item), room);
         }
-        return accepts;
+        return room;
     }
 
     @Override
@@ -110,18 +111,27 @@ final class Snapshot implements Ends {
         for (int use = 0; use < step.uses(); use++) {
             Value item = step.value(use);
             if (!stillTakesPart(step.end(use), step.choice(use))
-                    || (item != null && !view.accepts(step.end(use), item))) {
+                    || (item != null && !hasKeptRoom(step.end(use), item))) {
                 return false;
             }
         }
         if (step.reasons() > 0
-                && (turnedDown.size() > MOST_TURNED_DOWN
-                        || turnedDown.stream().anyMatch(asked -> view.accepts(asked.getKey(), asked.getValue())))) {
+                && (scarceRoom.size() > MOST_TURNED_DOWN
+                        || scarceRoom.entrySet().stream().anyMatch(this::hasGainedRoom))) {
             return false;
         }
         return IntStream.range(0, step.reasons()).map(step::reason).allMatch(this::isUnchanged)
                 && IntStream.range(0, step.partners())
                         .allMatch(index -> stillTakesPart(step.partner(index), step.partnerChoice(index)));
+    }
+
+    private boolean hasKeptRoom(int end, Value item) {
+        int room = view.groupRoom(end, item);
+        return room == AMPLE || room >= scarceRoom.getOrDefault(Map.entry(end, item), AMPLE);
+    }
+
+    private boolean hasGainedRoom(Map.Entry<Map.Entry<Integer, Value>, Integer> answer) {
+        return view.groupRoom(answer.getKey().getKey(), answer.getKey().getValue()) > answer.getValue();
     }
 
     private boolean stillTakesPart(int end, int choice) {

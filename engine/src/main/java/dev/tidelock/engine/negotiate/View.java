@@ -124,8 +124,8 @@ final class View implements Ends {
     }
 
     @Override
-    public boolean accepts(int end, Value item) {
-        return ends[end].accepts(item);
+    public int groupRoom(int end, Value item) {
+        return ends[end].groupRoom(item);
     }
 
     @Override

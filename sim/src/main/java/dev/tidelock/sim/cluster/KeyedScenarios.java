@@ -19,6 +19,8 @@ final class KeyedScenarios {
             "(a, b, out, late) { sync(a, in[1]) sync(b, in[2]) join<KEY, TIME, K>(in[1..2], out, late) }",
             "(in[1..3], out, late) { join<KEY, TIME, K>(in[1..3], o, l) sync(o, out) sync(l, late) }",
             "(a, out, late) { filter<\"value % 4 < 2\">(a, in[1]) filter<\"value % 4 > 0\">(a, in[2]) join<KEY, TIME, K>(in[1..2], out, late) }",
+            "(a, out, late) { sync(a, in[1]) transformer<\"value / 2\">(a, in[2]) join<KEY, TIME, K>(in[1..2], out, late) }",
+            "(a, b, out, late) { sync(a, in[1]) transformer<\"value / 2\">(a, h) lossy(h, in[2]) sync(b, in[3]) join<KEY, TIME, K>(in[1..3], out, late) }",
             "(a, b, out) { lossy(a, in[1]) fifo1(b, in[2]) join<KEY, TIME, K>(in[1..2], o, l) prioritymerger(o, l, out) }",
             "(in[1..2], lo, out, late) { join<KEY, TIME, K>(in[1..2], h, late) prioritymerger(h, lo, out) }",
             "(a, b, w, x, y, z) { sync(a, in[1]) sync(b, in[2]) join<KEY, TIME, K>(in[1..2], w, x) join<\"0\", TIME, 2>(in[1..2], y, z) }",

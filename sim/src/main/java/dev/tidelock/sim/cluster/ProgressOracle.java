@@ -15,6 +15,7 @@ import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -203,6 +204,13 @@ final class ProgressOracle {
                             });
         }
 
+        /** As if no item were a partner. */
+        @Override
+        public int groupRoom(int index, Value item) {
+            KeyedStore join = Objects.requireNonNull(ends.get(index).keyed());
+            return (int) Math.max(0, join.buffer.capacity() - join.held());
+        }
+
         @Override
         public boolean drops(int index) {
             return ends.get(index).end().kind().port()
@@ -216,7 +224,10 @@ final class ProgressOracle {
             EndStore stored = ends.get(index);
             return !inDoubt.contains(name)
                     && !clientsInDoubt.containsKey(name)
-                    && (stored.keyed() == null || stored.end().kind() == End.Kind.POP || hasRoom(stored));
+                    && (stored.keyed() == null
+                            || stored.end().kind() == End.Kind.POP
+                            || groupRoom(index, Value.NULL)
+                                    >= (stored.keyed().definition instanceof Primitive.Join join ? join.inputs() : 1));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.verify.meaning;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -30,9 +31,11 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -130,12 +133,45 @@ public final class Expression {
         return switch (run(List.of(item))) {
             case String text -> new Value(Json.write(text), false);
             case Double real
-            when Math.abs(real) >= Math.pow(2, 63) -> throw new ExpressionFailure("the key is too large a number");
+            when Double.isFinite(real) && Math.abs(real) >= Math.pow(2, 63) -> Value.json(unrounded(real, item));
             case Double real
             when real % 1 == 0 -> Value.json(new BigDecimal(real).toBigInteger().toString());
             case Number number when Double.isFinite(number.doubleValue()) -> Value.json(number.toString());
             default -> throw new ExpressionFailure("the key is no string or number");
         };
+    }
+
+    /** The number in the item that a long key stands for. Of several, it is the one that comes out if they are strings. */
+    private String unrounded(double key, Value item) throws ExpressionFailure {
+        SequencedSet<String> found = new LinkedHashSet<>();
+        JsonNode spelt = spell(Values.exactTree(item), key, found);
+        return switch (found.size()) {
+            case 0 -> BigDecimal.valueOf(key).toBigInteger().toString();
+            case 1 -> found.getFirst();
+            default -> {
+                Object picked = run(List.of(new Value(Json.write(spelt), false)));
+                yield found.stream()
+                        .filter(picked::equals)
+                        .findFirst()
+                        .orElseThrow(() -> new ExpressionFailure("the key is ambiguous"));
+            }
+        };
+    }
+
+    private static JsonNode spell(JsonNode node, double number, Set<String> found) {
+        if (node.isNumber() && node.doubleValue() == number) {
+            found.add(node.bigIntegerValue().toString());
+            return TextNode.valueOf(node.bigIntegerValue().toString());
+        }
+        if (node.isArray()) {
+            return Json.MAPPER
+                    .createArrayNode()
+                    .addAll(node.valueStream()
+                            .map(each -> spell(each, number, found))
+                            .toList());
+        }
+        node.properties().forEach(field -> field.setValue(spell(field.getValue(), number, found)));
+        return node;
     }
 
     public Value apply(List<Value> arguments) throws ExpressionFailure {

@@ -53,8 +53,8 @@ final class JobsModel extends KeyedModel {
     }
 
     @Override
-    public boolean hasRoom(SortedMap<Long, Entry> held, int input, Value item) {
-        return input == RESULT || super.hasRoom(held, input, item);
+    public boolean hasRoom(SortedMap<Long, Entry> held, Map<Integer, Value> items) {
+        return !items.containsKey(Primitive.Jobs.IN) || super.hasRoom(held, items);
     }
 
     @Override

@@ -30,8 +30,13 @@ final class JoinModel extends KeyedModel {
     }
 
     @Override
-    public boolean hasRoom(SortedMap<Long, Entry> held, int input, Value item) {
-        return super.hasRoom(held, input, item) || held.containsKey(groupFor(held, input, keyOf(item)));
+    public boolean hasRoom(SortedMap<Long, Entry> held, Map<Integer, Value> items) {
+        long opened = items.entrySet().stream()
+                .filter(item -> !held.containsKey(groupFor(held, item.getKey(), keyOf(item.getValue()))))
+                .map(item -> keyOf(item.getValue()))
+                .distinct()
+                .count();
+        return held.size() + opened <= join.capacity();
     }
 
     @Override

@@ -113,8 +113,8 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
         }
     }
 
-    /** For an item that passes the {@link #check}. It is judged before the step. */
-    public boolean hasRoom(SortedMap<Long, Entry> held, int input, Value item) {
+    /** For the items that one step brings, by input, which pass the {@link #check}. It is judged before the step. */
+    public boolean hasRoom(SortedMap<Long, Entry> held, Map<Integer, Value> items) {
         return held.size() < buffer.capacity();
     }
 

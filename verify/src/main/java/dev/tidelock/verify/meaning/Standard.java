@@ -1,10 +1,13 @@
 package dev.tidelock.verify.meaning;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.compiler.CelCompilerLibrary;
 import dev.cel.extensions.CelExtensions;
+import dev.cel.extensions.CelListsExtensions;
+import dev.cel.extensions.CelStringExtensions;
 import dev.cel.parser.CelMacro;
 import dev.cel.parser.CelParserBuilder;
 import dev.cel.parser.CelStandardMacro;
@@ -14,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +64,17 @@ final class Standard implements CelCompilerLibrary {
                         CelExtensions.optional(),
                         standard)
                 .addRuntimeLibraries(
-                        CelExtensions.strings(), CelExtensions.math(), CelExtensions.lists(), CelExtensions.optional())
+                        CelExtensions.math(),
+                        CelExtensions.optional(),
+                        CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.REVERSE))),
+                        CelExtensions.strings(EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REVERSE))))
+                .addFunctionBindings(CelFunctionBinding.fromOverloads(
+                        "reverse",
+                        CelFunctionBinding.from("list_reverse", List.class, list -> Lists.reverse((List<?>) list)),
+                        CelFunctionBinding.from(
+                                "string_reverse",
+                                String.class,
+                                text -> new StringBuilder(text).reverse().toString())))
                 .addFunctionBindings(standard.bindings)
                 .setStandardFunctions(CelStandardFunctions.newBuilder()
                         .filterFunctions((_, overload) ->

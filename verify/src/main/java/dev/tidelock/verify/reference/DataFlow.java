@@ -197,6 +197,7 @@ final class DataFlow {
                 .boxed()
                 .sorted(Comparator.comparing(wire -> !wiring.wire(wire).writes()))
                 .toList();
+        Map<Integer, Map<Integer, Value>> entering = new HashMap<>();
         boolean room = true;
         for (int wire : wires) {
             Wiring.Wire end = wiring.wire(wire);
@@ -206,7 +207,9 @@ final class DataFlow {
                 next = next.changed(channel, model(end).pop(next.entries(channel), end.index(), offer(end), 0));
             } else {
                 model(end).check(end.index(), item);
-                room &= model(end).hasRoom(before.entries(channel), end.index(), item);
+                Map<Integer, Value> together = entering.computeIfAbsent(channel, _ -> new HashMap<>());
+                together.put(end.index(), item);
+                room &= model(end).hasRoom(before.entries(channel), together);
                 next = next.changed(channel, List.of(model(end).push(next.entries(channel), end.index(), item, 0)));
             }
         }

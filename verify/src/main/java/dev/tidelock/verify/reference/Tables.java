@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,7 +101,8 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
             // Whether a join has room depends on the item, which is not known yet.
             pending = pops
                     ? model.offer(state.entries(channel), end).isPresent()
-                    : (keyed instanceof Primitive.Join || model.hasRoom(state.entries(channel), end, Value.NULL));
+                    : (keyed instanceof Primitive.Join
+                            || model.hasRoom(state.entries(channel), Map.of(end, Value.NULL)));
         }
         List<Row> rows = pending ? rows("F", "r") : rows("g");
         return new Table(pops ? Role.POP : Role.PUSH, channel, List.of(wire), pops ? 0 : 1, rows);

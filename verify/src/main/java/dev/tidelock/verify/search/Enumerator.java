@@ -412,7 +412,7 @@ final class Enumerator {
             try {
                 Move move = flow.toMove(
                         query.firing(), layout.regions.get(query.region()).contextual());
-                stopped = move != null && !visitor.test(move);
+                stopped = move != null && store.keyed.fits(move) && !visitor.test(move);
             } catch (ExpressionFailure _) {
                 // A candidate in which an expression fails does not exist.
             }

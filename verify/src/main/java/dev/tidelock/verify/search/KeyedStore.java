@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +74,23 @@ final class KeyedStore {
         Buffer buffer = look(channel);
         try {
             buffer.model().check(input, item.value());
-            return buffer.model().hasRoom(buffer.entries(), input, item.value());
+            return buffer.model().hasRoom(buffer.entries(), Map.of(input, item.value()));
         } catch (ExpressionFailure _) {
             return false;
         }
+    }
+
+    /** Whether the move's items, each of which it {@link #accepts}, also fit together. */
+    boolean fits(Move move) {
+        return buffers.isEmpty()
+                || buffers.keySet().stream().allMatch(channel -> {
+                    Map<Integer, Value> together = move.pushes().stream()
+                            .filter(push -> push.buffer() == channel)
+                            .collect(Collectors.toMap(
+                                    Move.Stored::end, push -> push.item().value()));
+                    return together.size() < 2
+                            || look(channel).model().hasRoom(look(channel).entries(), together);
+                });
     }
 
     Stream<Update> timeouts(long untilNs) {
