@@ -3,7 +3,6 @@ package dev.tidelock.automaton;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.UnsignedLong;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
@@ -104,7 +103,7 @@ public final class Keys {
             throw new ExpressionException(expression.text(), String.valueOf(e.getMessage()));
         }
         if (sources.size() < 2) {
-            return digits(Iterables.getOnlyElement(sources, Double.toString(result)));
+            return digits(sources.stream().findAny().orElse(Double.toString(result)));
         }
         Value withStrings = new Value(quoted.concat(item.bytes().substring(copied)), false);
         if (expression.evaluate(effort, withStrings) instanceof String picked && sources.contains(picked)) {

@@ -32,9 +32,7 @@ final class Actor {
         name = runName + "-" + member.number();
         connection = Tidelock.connect(cluster);
         thread = connection.executor();
-        putPort = member.entry().role() == Role.RELAY
-                ? new Port(member.port().connector(), member.entry().to())
-                : member.port();
+        putPort = member.putPort();
     }
 
     void open() {
@@ -55,7 +53,7 @@ final class Actor {
             if (portReader == null) {
                 source = new Source(member, stage, writer, thread);
             } else {
-                relay = new Relay(writer, stage.timeline());
+                relay = new Relay(writer, stage.timeline(), member.entry().handler());
             }
         }
         if (portReader != null) {

@@ -27,6 +27,10 @@ final class Cast {
         boolean writes() {
             return entry.role() != Role.TAKE;
         }
+
+        Port putPort() {
+            return entry.role().answers() ? new Port(port.connector(), entry.to()) : port;
+        }
     }
 
     /** One entry's shares, from one reshuffle to the next. */

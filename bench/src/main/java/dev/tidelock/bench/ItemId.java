@@ -25,6 +25,7 @@ final class ItemId {
     private static final int DUE = INDEX + 7;
     private static final int CHECKSUM = DUE + 8;
     static final int LENGTH = CHECKSUM + 13;
+    static final String BLANK = new String(MARKER, US_ASCII) + "0".repeat(LENGTH - MARKER.length);
     static final int RUN_LIMIT = 1 << 30;
 
     static {

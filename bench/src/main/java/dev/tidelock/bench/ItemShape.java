@@ -24,12 +24,21 @@ final class ItemShape {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
 
+    /** It follows the id, and has room for any int. */
+    private static final String BLANK_KEY = "\"key\":          0,";
+
+    private static final int KEY_END = OPENING.length() + ItemId.LENGTH + "\",".length() + BLANK_KEY.indexOf(',');
+
+    /** How many values the field {@code key} takes in turn, or 0 if items have none. */
+    final int keys;
+
     private final int[] sizes;
     private final List<Value> combinations = new ArrayList<>();
     /** For each combination, everything before the padding. */
     private final byte[][] heads;
 
-    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields) {
+    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields, int keys) {
+        this.keys = keys;
         this.sizes = sizes.stream().mapToInt(Integer::intValue).toArray();
         heads = new byte[fields.values().stream().mapToInt(List::size).reduce(1, (a, b) -> a * b)][];
         for (int combination = 0; combination < heads.length; combination++) {
@@ -43,7 +52,8 @@ final class ItemShape {
             }
             String text = drawn.toString();
             combinations.add(Value.json(text));
-            String members = drawn.isEmpty() ? "" : text.substring(1, text.length() - 1) + ",";
+            String members =
+                    (keys > 0 ? BLANK_KEY : "") + (drawn.isEmpty() ? "" : text.substring(1, text.length() - 1) + ",");
             heads[combination] = (OPENING + "0".repeat(ItemId.LENGTH) + "\"," + members + "\"pad\":\"").getBytes(UTF_8);
         }
     }
@@ -70,6 +80,14 @@ final class ItemShape {
         item[item.length - 2] = '"';
         item[item.length - 1] = '}';
         return item;
+    }
+
+    /** Gives the item of that number its key. */
+    void setKey(byte[] item, long number) {
+        int at = KEY_END;
+        for (long rest = number % keys; rest > 0; rest /= 10) {
+            item[--at] = (byte) ('0' + rest % 10);
+        }
     }
 
     /** Six random bits each, from {@code <} to {@code |} without the backslash, so none needs escaping. */

@@ -7,6 +7,7 @@ import dev.tidelock.client.Callback;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +23,7 @@ final class Reader {
     private final Timeline timeline;
     private final PortReader port;
     private final LiveChecker.Reader checker;
+    private final KeyedChecker.@Nullable Reader keyed;
     private final ScheduledExecutorService thread;
     private final @Nullable Relay relay;
     private final History.@Nullable Log log;
@@ -56,6 +58,9 @@ final class Reader {
         this.checker = checker;
         this.thread = thread;
         this.relay = relay;
+        keyed = stage.results()
+                .keyedChecker(member.port().connector())
+                .reader(member.port().name(), this::decodeAndTime);
         entry = member.entry();
         timeline = stage.timeline();
         log = stage.log("take", port);
@@ -161,9 +166,22 @@ final class Reader {
         if (isNew && nowNanos >= timeline.stopAt) {
             lastNewItemNanos = nowNanos;
         }
-        if (ours && isNew) {
+        if (keyed != null) {
+            keyed.took(bytes.toByteArray(), nowNanos);
+        } else if (ours && isNew) {
             time(nowNanos);
         }
+    }
+
+    /** For each item within what a delay, join or jobs has given. */
+    private KeyedChecker.Item decodeAndTime(byte[] item) {
+        int idAt = ItemId.find(item, item.length);
+        boolean intact = idAt >= 0 && id.read(item, idAt, item.length);
+        if (idAt < 0 || id.run != stage.run()) {
+            return new KeyedChecker.Item(LiveChecker.FOREIGN, false, 0);
+        }
+        time(timeline.now());
+        return new KeyedChecker.Item(id.checkedId, intact, id.dueMicros * 1_000);
     }
 
     private void time(long nowNanos) {
@@ -229,6 +247,9 @@ final class Reader {
             stage.failed(port, error);
             onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
             checker.unknown(seq, sentNanos);
+            if (keyed != null) {
+                keyed.unknown();
+            }
         }
     }
 }

@@ -7,8 +7,9 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** Puts each item that its reader takes, under a new id, and acknowledges the take once the put has settled. */
+/** Puts each item that its reader takes, or a worker's result for it, under a new id, and acknowledges the take once the put has settled. */
 final class Relay {
     private static final byte[] WRAPPER =
             (ItemShape.OPENING + "0".repeat(ItemId.LENGTH) + "\",\"item\":").getBytes(UTF_8);
@@ -17,17 +18,24 @@ final class Relay {
 
     private final Writer writer;
     private final Timeline timeline;
+    private final @Nullable Handler handler;
     private final int kind;
     private final Queue<Taken> waiting = new ArrayDeque<>();
 
-    Relay(Writer writer, Timeline timeline) {
+    Relay(Writer writer, Timeline timeline, @Nullable Handler handler) {
+        this.handler = handler;
         this.writer = writer;
         this.timeline = timeline;
         kind = writer.kind(Value.NULL);
     }
 
     void pass(Payload item, long nowNanos, Runnable acknowledge) {
-        waiting.add(new Taken(item, nowNanos, acknowledge));
+        Payload passed = handler == null ? item : handler.result(item);
+        if (passed == null) {
+            acknowledge.run();
+            return;
+        }
+        waiting.add(new Taken(passed, nowNanos, acknowledge));
         putWaiting();
     }
 

@@ -2,11 +2,13 @@ package dev.tidelock.bench;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import dev.tidelock.bench.Cast.Member;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.model.Json;
 import dev.tidelock.verify.Findings;
+import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,16 +40,24 @@ final class Reporter {
 
     Report whole() {
         ObjectNode report = figures();
-        Findings live = LiveChecker.finish(results.checkers.values(), results.drained);
+        List<Findings> summed = Lists.newArrayList(LiveChecker.finish(results.checkers.values(), results.drained));
+        List<String> gaps = new ArrayList<>();
+        for (KeyedChecker checker : results.keyedCheckers.values()) {
+            summed.add(checker.finish(results.drained));
+            gaps.addAll(checker.gaps());
+        }
+        Findings live = Findings.of(summed);
         Map<String, Long> byConnector = new HashMap<>();
         if (live.count() > 0) {
-            results.checkers.forEach((name, checker) ->
-                    byConnector.put(name, checker.finish(results.drained).count()));
+            results.checkers
+                    .keySet()
+                    .forEach(name -> byConnector.put(
+                            name, results.findings(name, results.drained).count()));
         }
         // The search would only find again what the sums have found.
         Map<String, Findings> searched = results.transcript.check(name -> byConnector.getOrDefault(name, 0L) == 0);
         searched.forEach((name, found) -> byConnector.merge(name, found.count(), Long::sum));
-        Findings findings = Findings.of(List.of(live, Findings.of(searched.values())));
+        Findings findings = Findings.of(List.of(live, Findings.of(searched.values()), new Findings(List.of(), gaps)));
         report.put("violations", findings.count());
         report.put("drained", results.drained && live.undecided().isEmpty());
         for (int i = 0; i < load.size(); i++) {

@@ -1,7 +1,11 @@
 package dev.tidelock.bench;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.verify.Findings;
+import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,12 +57,14 @@ final class Results implements AutoCloseable {
             Map<Integer, Long> acknowledgedAtStop,
             List<Deliveries.Saved> deliveries,
             Map<String, byte[]> digests,
+            Map<String, byte[]> keyedDigests,
             Transcript.Saved transcript) {
-        static final int VERSION = 3;
+        static final int VERSION = 4;
 
         Saved {
             // Version 1 had none.
             transcript = Objects.requireNonNullElse(transcript, Transcript.Saved.EMPTY);
+            keyedDigests = Objects.requireNonNullElse(keyedDigests, Map.of());
         }
     }
 
@@ -68,17 +74,20 @@ final class Results implements AutoCloseable {
     final List<Tally> tallies;
     final Transcript transcript;
     final Map<String, LiveChecker> checkers = new LinkedHashMap<>();
+    final Map<String, KeyedChecker> keyedCheckers = new LinkedHashMap<>();
     final Map<Integer, Long> acknowledgedAtStop = new HashMap<>();
     final Set<String> errors = new ConcurrentSkipListSet<>();
     /** Whether the cluster was available and quiet at the end. */
     boolean drained = true;
 
+    private final Duration clockError;
     private final List<StepCounter> steps;
     private final @Nullable Deliveries[] deliveries;
 
     Results(Workload workload, Setting setting, boolean partial) {
         this.workload = workload;
         this.setting = setting;
+        clockError = partial ? Transcript.CLOCK_ERROR : Duration.ZERO;
         transcript = new Transcript(workload, partial);
         cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites(), setting.draws());
         tallies = Stream.generate(Tally::new).limit(workload.load().size()).toList();
@@ -102,10 +111,27 @@ final class Results implements AutoCloseable {
                         Objects.requireNonNull(workload.deployments().get(name)).connector()));
     }
 
+    KeyedChecker keyedChecker(String connector) {
+        return keyedCheckers.computeIfAbsent(
+                connector,
+                name -> new KeyedChecker(
+                        name,
+                        Objects.requireNonNull(workload.deployments().get(name)).connector(),
+                        clockError));
+    }
+
+    /** Of one connector alone. */
+    Findings findings(String connector, boolean isDrained) {
+        return Findings.of(List.of(
+                checker(connector).finish(isDrained), keyedChecker(connector).finish(isDrained)));
+    }
+
     /** Tells the checkers what the buffers hold. */
     void noteFills(Cluster.Status status) {
-        status.fills(checkers.keySet())
-                .forEach((connector, fills) -> checker(connector).buffered(fills));
+        status.fills(checkers.keySet()).forEach((connector, fills) -> {
+            checker(connector).buffered(fills);
+            keyedChecker(connector).buffered(fills);
+        });
     }
 
     /** Whether buffers hold acknowledged items that waiting readers would get. */
@@ -113,7 +139,7 @@ final class Results implements AutoCloseable {
         noteFills(status);
         return status.fills(checkers.keySet()).entrySet().stream()
                 .anyMatch(connector -> !connector.getValue().isEmpty()
-                        && !checker(connector.getKey()).finish(true).undecided().isEmpty());
+                        && !findings(connector.getKey(), true).undecided().isEmpty());
     }
 
     StepCounter steps(int entryIndex) {
@@ -163,6 +189,7 @@ final class Results implements AutoCloseable {
                 acknowledgedAtStop,
                 seen,
                 digests,
+                Maps.transformValues(keyedCheckers, KeyedChecker::digest),
                 transcript.save());
     }
 
@@ -178,6 +205,8 @@ final class Results implements AutoCloseable {
                 .forEach(seen ->
                         Objects.requireNonNull(deliveries(seen.writer())).merge(seen));
         saved.digests().forEach((connector, digest) -> checker(connector).merge(digest));
+        saved.keyedDigests()
+                .forEach((connector, digest) -> keyedChecker(connector).merge(digest));
         transcript.merge(saved.transcript());
     }
 

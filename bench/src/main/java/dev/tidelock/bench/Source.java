@@ -2,6 +2,7 @@ package dev.tidelock.bench;
 
 import dev.tidelock.bench.Cast.Member;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -29,6 +30,9 @@ final class Source {
     private final Runnable timer = this::onTimer;
     private final Runnable onSettled = this::onSettled;
 
+    /** Among those of all clients of the port. */
+    private long itemNumber;
+
     private long draw;
     private double putsPerSecond;
     private double activeNanos;
@@ -45,7 +49,10 @@ final class Source {
         timeline = stage.timeline();
         burst = member.entry().burst();
         shape = member.entry().shape();
-        arrivals = new SplittableRandom(stage.seed() * 1_000_003 + member.number()).split();
+        itemNumber = member.number() % member.entry().clients();
+        // The clients that put the same keys at a connector's ports draw the same times.
+        long stream = shape.keys > 0 ? Objects.hash(member.port().connector(), itemNumber) : member.number();
+        arrivals = new SplittableRandom(stage.seed() * 1_000_003 + stream).split();
         fields = arrivals.split();
         kinds = new int[shape.combinations()];
         Arrays.fill(kinds, -1);
@@ -121,6 +128,10 @@ final class Source {
         }
         outstanding++;
         byte[] item = shape.make(combination, padding);
+        if (shape.keys > 0) {
+            shape.setKey(item, itemNumber);
+            itemNumber += member.entry().clients();
+        }
         writer.put(item, ItemShape.OPENING.length(), kinds[combination], due, nowNanos, onSettled);
     }
 

@@ -37,7 +37,7 @@ final class Transcript implements AutoCloseable {
     private static final long LIMIT_BYTES_OF_A_PART = 32L << 20;
 
     /** Allowed for where several machines drove a connector. */
-    private static final Duration CLOCK_ERROR = Duration.ofMillis(100);
+    static final Duration CLOCK_ERROR = Duration.ofMillis(100);
 
     /** One process's transcript. Processes on one machine name the same {@code clock}. */
     @SuppressWarnings("ArrayRecordComponent") // It is only carried, and never compared.

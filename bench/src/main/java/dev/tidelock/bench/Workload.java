@@ -24,7 +24,13 @@ record Workload(
     enum Role {
         PUT,
         TAKE,
-        RELAY;
+        RELAY,
+        WORK;
+
+        /** Whether its clients put something for each item that they take. */
+        boolean answers() {
+            return this == RELAY || this == WORK;
+        }
 
         /** The key that starts such an entry. */
         String key() {
@@ -43,7 +49,8 @@ record Workload(
      * One entry of {@code load}. Numbers that the file leaves out are 0.
      *
      * @param takesPerSecond the limit for each port
-     * @param to where a relay puts
+     * @param to where a relay or a worker puts
+     * @param handler null unless it is of workers
      */
     record Entry(
             Role role,
@@ -56,6 +63,7 @@ record Workload(
             double takesPerSecond,
             ItemShape shape,
             String to,
+            @Nullable Handler handler,
             Burst burst,
             @Nullable String site,
             @Nullable Duration timeout,

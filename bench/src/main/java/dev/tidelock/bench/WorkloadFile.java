@@ -35,9 +35,10 @@ final class WorkloadFile {
     private static final int DEFAULT_BYTES = 128;
     private static final List<String> COMMON_KEYS = List.of("clients", "window", "site", "timeoutMs", "burst");
     private static final Map<Role, List<String>> OWN_KEYS = Map.of(
-            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields"),
+            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys"),
             Role.TAKE, List.of("take", "rate"),
-            Role.RELAY, List.of("relay", "to", "rate"));
+            Role.RELAY, List.of("relay", "to", "rate"),
+            Role.WORK, List.of("work", "to", "rate", "fails", "abandons"));
 
     private final Map<String, Deployment> deployments = new LinkedHashMap<>();
     private long clientCount;
@@ -103,7 +104,7 @@ final class WorkloadFile {
         Role role = Arrays.stream(Role.values())
                 .filter(candidate -> yaml.mapping().containsKey(candidate.key()))
                 .findFirst()
-                .orElseThrow(() -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay'"));
+                .orElseThrow(() -> yaml.fault("a load entry needs one of 'put', 'take' and 'relay', or 'work'"));
         Map<String, Yaml> keys =
                 yaml.mapping(Stream.concat(OWN_KEYS.getOrDefault(role, List.of()).stream(), COMMON_KEYS.stream())
                         .toList());
@@ -131,7 +132,8 @@ final class WorkloadFile {
                 optional(keys, "zipf", value -> value.number(0, 100), 0.0),
                 optional(keys, "rate", WorkloadFile::positive, 0.0),
                 shape(keys),
-                role == Role.RELAY ? relayTarget(yaml.required("to"), ports) : "",
+                role.answers() ? relayTarget(yaml.required("to"), ports) : "",
+                role == Role.WORK ? new Handler(share(keys, "fails"), share(keys, "abandons")) : null,
                 optional(keys, "burst", WorkloadFile::burst, Burst.ALWAYS),
                 text(keys, "site"),
                 timeout == null ? null : Duration.ofMillis(timeout.integer(0, MAX_MILLIS)),
@@ -191,7 +193,8 @@ final class WorkloadFile {
         for (var field :
                 optional(keys, "fields", Yaml::mapping, Map.<String, Yaml>of()).entrySet()) {
             Yaml choices = field.getValue();
-            if (ItemShape.OWN_FIELDS.contains(field.getKey())) {
+            if (ItemShape.OWN_FIELDS.contains(field.getKey())
+                    || (keys.containsKey("keys") && field.getKey().equals("key"))) {
                 throw choices.fault("'" + field.getKey() + "' is a field that every item has already");
             }
             fields.put(
@@ -201,7 +204,7 @@ final class WorkloadFile {
                 throw choices.fault("the fields may have at most " + ItemShape.MAX_COMBINATIONS + " combinations");
             }
         }
-        return new ItemShape(sizes, fields);
+        return new ItemShape(sizes, fields, optional(keys, "keys", value -> value.integer(1, Integer.MAX_VALUE), 0));
     }
 
     private static Burst burst(Yaml yaml) {
@@ -209,6 +212,10 @@ final class WorkloadFile {
         return new Burst(
                 TimeUnit.MILLISECONDS.toNanos(yaml.required("onMs").integer(1, MAX_MILLIS)),
                 TimeUnit.MILLISECONDS.toNanos(yaml.required("offMs").integer(0, MAX_MILLIS)));
+    }
+
+    private static double share(Map<String, Yaml> keys, String key) {
+        return optional(keys, key, value -> value.number(0, 1), 0.0);
     }
 
     private static double positive(Yaml yaml) {

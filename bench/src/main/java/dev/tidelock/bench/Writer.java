@@ -8,6 +8,7 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class Writer {
     private final Timeline timeline;
     private final PortWriter port;
     private final LiveChecker.Writer checker;
+    private final KeyedChecker.@Nullable Writer keyed;
     private final History.@Nullable Log log;
     private final StepCounter steps;
     private final Tally tally = new Tally();
@@ -30,6 +32,9 @@ final class Writer {
         this.stage = stage;
         this.port = port;
         this.checker = checker;
+        keyed = stage.results()
+                .keyedChecker(member.port().connector())
+                .writer(member.putPort().name());
         timeline = stage.timeline();
         log = stage.log("put", port);
         steps = stage.results().steps(member.entryIndex());
@@ -135,20 +140,21 @@ final class Writer {
         public void onError(long seq, TidelockException error) {
             stage.failed(port, error);
             onOutcome(new Outcome.Unknown(seq, String.valueOf(error.getMessage())));
-            checker.put(seq, checkedId, dev.tidelock.verify.Outcome.UNKNOWN, 0, sentNanos, timeline.now());
+            check(seq, dev.tidelock.verify.Outcome.UNKNOWN, 0, timeline.now());
             if (dueNanos < timeline.stopAt) {
                 unanswered(dueNanos);
             }
         }
 
+        private void check(long seq, dev.tidelock.verify.Outcome outcome, long step, long nowNanos) {
+            checker.put(seq, checkedId, outcome, step, sentNanos, nowNanos);
+            if (keyed != null) {
+                keyed.put(checkedId, outcome);
+            }
+        }
+
         private void completed(Outcome.Completed outcome, long nowNanos) {
-            checker.put(
-                    outcome.seq(),
-                    checkedId,
-                    dev.tidelock.verify.Outcome.COMPLETED,
-                    outcome.step(),
-                    sentNanos,
-                    nowNanos);
+            check(outcome.seq(), dev.tidelock.verify.Outcome.COMPLETED, outcome.step(), nowNanos);
             // A relay may pass on a leftover item before the run begins.
             long waitedMicros = Math.max(0, nowNanos - dueNanos) / 1_000;
             stage.progress().put(waitedMicros);
@@ -170,7 +176,7 @@ final class Writer {
         }
 
         private void refused(long seq, long nowNanos) {
-            checker.put(seq, checkedId, dev.tidelock.verify.Outcome.REFUSED, 0, sentNanos, nowNanos);
+            check(seq, dev.tidelock.verify.Outcome.REFUSED, 0, nowNanos);
             if (closing && dueNanos < timeline.stopAt) {
                 unanswered(dueNanos);
             } else if (timeline.isMeasured(dueNanos)) {

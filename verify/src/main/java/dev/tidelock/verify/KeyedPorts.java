@@ -1,0 +1,109 @@
+package dev.tidelock.verify;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The ports at which the {@link KeyedChecker} sees all that enters or leaves a delay, join or jobs: those that only syncs and fifos part from its ends.
+ *
+ * @param sources by input, the ports whose items are all that it gets
+ * @param outputs by port, the output whose items are all that it gets
+ */
+record KeyedPorts(Primitive.Keyed definition, ListMultimap<Integer, String> sources, Map<String, Integer> outputs) {
+    static List<KeyedPorts> all(Wiring wiring) {
+        List<KeyedPorts> all = new ArrayList<>();
+        for (int channel = 0; channel < wiring.channelCount(); channel++) {
+            if (wiring.primitive(channel) instanceof Primitive.Keyed definition) {
+                KeyedPorts ports = new KeyedPorts(definition, ArrayListMultimap.create(), new TreeMap<>());
+                int[] inputs = wiring.inputs(channel);
+                ports.countedInputs().forEach(input -> ports.findSources(wiring, wiring.wire(inputs[input])));
+                Arrays.stream(wiring.outputs(channel)).forEach(wire -> ports.findReaders(wiring, wiring.wire(wire)));
+                all.add(ports);
+            }
+        }
+        return all;
+    }
+
+    /** Whether every end has ports. */
+    boolean isInSight() {
+        return countedInputs().allMatch(sources::containsKey)
+                && IntStream.range(0, definition.outputNames().size()).allMatch(outputs::containsValue);
+    }
+
+    /** Each of these sets of outputs gives an item once, if later attempts at a job are left out. */
+    List<List<Integer>> exits() {
+        return switch (definition) {
+            case Primitive.Delay _ -> List.of(List.of(0));
+            case Primitive.Join _ -> List.of(List.of(0, 1));
+            case Primitive.Jobs _ -> List.of(List.of(0), List.of(1, 2));
+        };
+    }
+
+    long millis() {
+        return switch (definition) {
+            case Primitive.Delay delay -> delay.millis();
+            case Primitive.Join join -> join.millis();
+            case Primitive.Jobs jobs -> jobs.leaseMillis();
+        };
+    }
+
+    Stream<String> portsOf(int output) {
+        return outputs.entrySet().stream()
+                .filter(port -> port.getValue() == output)
+                .map(Map.Entry::getKey);
+    }
+
+    private IntStream countedInputs() {
+        return IntStream.range(0, definition.inputNames().size()).filter(definition::counts);
+    }
+
+    private void findSources(Wiring wiring, Wiring.Wire input) {
+        BitSet nodes = wiring.upstream(input.node(), channel -> isPlain(wiring, channel));
+        List<Wiring.Wire> writers = nodes.stream()
+                .flatMap(node -> Arrays.stream(wiring.writers(node)))
+                .mapToObj(wiring::wire)
+                .toList();
+        List<String> ports = portsAmong(wiring, writers.stream());
+        // Any channel beyond those of a tree would bring other items, or the same ones twice.
+        if (writers.size() - ports.size() == nodes.cardinality() - 1) {
+            sources.putAll(input.index(), ports);
+        }
+    }
+
+    private void findReaders(Wiring wiring, Wiring.Wire output) {
+        BitSet nodes = wiring.downstream(
+                output.node(),
+                channel -> isPlain(wiring, channel)
+                        && wiring.writers(wiring.node(wiring.outputs(channel)[0])).length == 1);
+        if (wiring.writers(output.node()).length == 1) {
+            portsAmong(
+                            wiring,
+                            nodes.stream()
+                                    .flatMap(node -> Arrays.stream(wiring.readers(node)))
+                                    .mapToObj(wiring::wire))
+                    .forEach(port -> outputs.put(port, output.index()));
+        }
+    }
+
+    private static List<String> portsAmong(Wiring wiring, Stream<Wiring.Wire> wires) {
+        return wires.filter(wire -> wire.channel() == Wiring.NONE)
+                .map(wire -> wiring.portName(wire.index()))
+                .toList();
+    }
+
+    private static boolean isPlain(Wiring wiring, int channel) {
+        return wiring.primitive(channel) instanceof Primitive.Sync
+                || (wiring.primitive(channel) instanceof Primitive.Fifo fifo
+                        && fifo.initial().isEmpty());
+    }
+}
