@@ -99,17 +99,16 @@ class Cluster:
 
     def metric(self, server: str, name: str) -> float:
         """One without labels, named without its prefix. The cluster must have TLS."""
-        request = urllib.request.Request(
-            f"https://127.0.0.1:{self.ports[server] + 1}/metrics",
-            headers={"Authorization": f"Bearer {self.environment['TIDELOCK_TOKEN']}"},
-        )
-        trust = ssl.create_default_context(cafile=self.environment["TIDELOCK_CA"])
-        with urllib.request.urlopen(request, context=trust) as page:
-            lines = page.read().decode().splitlines()
+        lines = self._request(server, "metrics").splitlines()
         return sum(float(line.split()[1]) for line in lines if line.startswith(f"tidelock_{name} "))
 
-    def deploy_lanes(self, count: int) -> None:
-        self.run("deploy", str(_HERE / "lanes.treo"), f"--param=n={count}", f"--placement={_HERE / 'lanes.yaml'}")
+    def call(self, method: str, **fields: object) -> Any:
+        """One of HTTP's calls. The cluster must have TLS."""
+        return json.loads(self._request("a", f"v1/{method}", json.dumps(fields).encode()))
+
+    def deploy_lanes(self, count: int, file: str = "lanes", *more: str) -> None:
+        placement = f"--placement={_HERE / 'lanes.yaml'}"
+        self.run("deploy", str(_HERE / f"{file}.treo"), f"--param=n={count}", placement, *more)
 
     def new_queue(self) -> tuple[str, str]:
         lane = next(self._lanes)
@@ -154,6 +153,13 @@ class Cluster:
         finally:
             for server in servers:
                 self._servers[server].send_signal(signal.SIGCONT)
+
+    def _request(self, server: str, path: str, body: bytes | None = None) -> str:
+        headers = {"Authorization": f"Bearer {self.environment['TIDELOCK_TOKEN']}", "Content-Type": "application/json"}
+        request = urllib.request.Request(f"https://127.0.0.1:{self.ports[server] + 1}/{path}", body, headers)
+        trust = ssl.create_default_context(cafile=self.environment["TIDELOCK_CA"])
+        with urllib.request.urlopen(request, context=trust) as page:
+            return str(page.read().decode())
 
     def _healthy_status(self) -> Any:
         for server, process in self._servers.items():

@@ -51,6 +51,13 @@ DRIVERS = {
     "typescript": _node("driver"),
 }
 
+WORKERS = {
+    "java": [*JAVA, "RunWorker"],
+    "python": [PYTHON, str(CLIENTS / "conformance/drivers/run_worker.py"), "blocking"],
+    "asyncio": [PYTHON, str(CLIENTS / "conformance/drivers/run_worker.py"), "asyncio"],
+    "typescript": _node("run-worker"),
+}
+
 # For each language: the writer, the take-then-put service and the reader.
 EXAMPLES = {
     "java": [[*JAVA, name] for name in ("WriteFile", "IssueReceipts", "KeepLedger")],

@@ -109,8 +109,10 @@ export class SessionSettings {
   readonly keepOutcomes: boolean;
   readonly forgetOnClose: boolean;
   readonly resume: boolean;
+  readonly acceptsFeeds: boolean;
 
-  constructor({ client, startingAt, window = MAX_WINDOW, keepOutcomes = false }: SessionOptions) {
+  /** The cluster erases a worker's name by itself, once the session is gone. */
+  constructor({ client, startingAt, window = MAX_WINDOW, keepOutcomes = false }: SessionOptions, forWorker = false) {
     if (client === "") throw new RangeError("a client's name cannot be empty");
     if (startingAt !== undefined && !(Number.isSafeInteger(startingAt) && startingAt >= 1)) {
       throw new RangeError(`seq starts at 1, so it cannot be ${startingAt}`);
@@ -118,7 +120,9 @@ export class SessionSettings {
     if (!(Number.isInteger(window) && window >= 1 && window <= MAX_WINDOW)) {
       throw new RangeError(`the window must be from 1 to ${MAX_WINDOW}, not ${window}`);
     }
-    this.client = client ?? `tmp-${randomUUID()}`;
+    this.client = client ?? `${forWorker ? "tmp-ephemeral" : "tmp"}-${randomUUID()}`;
+    // A worker's handlers would idle while a follower catches up.
+    this.acceptsFeeds = !keepOutcomes && !forWorker;
     this.startingAt = startingAt;
     this.window = window;
     this.keepOutcomes = keepOutcomes;

@@ -56,6 +56,11 @@ abstract class PortSession {
     return this.session.room();
   }
 
+  /** Whether it still takes calls, which it does not once it is closing or has failed. */
+  get isOpen(): boolean {
+    return this.session.isOpen;
+  }
+
   /** Resolves once there is room. Await it between calls that are not awaited, so that memory stays bounded. */
   async ready(): Promise<void> {
     for (this.session.requireOpen(); this.room === 0; this.session.requireOpen()) await this.session.changed();

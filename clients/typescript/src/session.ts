@@ -66,7 +66,7 @@ export class Session implements Listener {
     this.#putters = new Putters(port, this.window, settings.resume);
     this.takers = new Takers(this.window);
     this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers);
-    const acceptsFeeds = !puts && !settings.keepOutcomes;
+    const acceptsFeeds = !puts && settings.acceptsFeeds;
     const { client, resume } = settings;
     const near = servers.settings.addresses[0] ?? "";
     this.#link = new Link(servers, { port, client, resume, acceptsFeeds, near }, this);
@@ -77,7 +77,7 @@ export class Session implements Listener {
     return this.#closingSince !== undefined;
   }
 
-  get #isOpen(): boolean {
+  get isOpen(): boolean {
     return !(this.isClosing || this.failure || this.#answers.gapError);
   }
 
@@ -243,7 +243,7 @@ export class Session implements Listener {
       this.#putters.admit();
       this.takers.startTakes();
     }
-    if (this.window.unsent > 0 || !this.#isOpen || this.#done.isUrgent()) this.#flushSoon();
+    if (this.window.unsent > 0 || !this.isOpen || this.#done.isUrgent()) this.#flushSoon();
     if (this.#watchers.length > 0) {
       for (const watcher of this.#watchers.splice(0)) watcher();
     }
@@ -279,14 +279,14 @@ export class Session implements Listener {
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
     const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
-    if (this.failure || this.#isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
+    if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
     this.#doneAccountedFor = true;
     this.end(this.#answers.gapError ?? this.#closed());
   }
 
   #nextRequest(): Request | undefined {
     if (this.#forgetSent || !this.#link.isWritable()) return undefined;
-    if (!this.#isOpen && this.#mayForget()) {
+    if (!this.isOpen && this.#mayForget()) {
       this.#forgetSent = true;
       return { forget: true };
     }
@@ -298,7 +298,7 @@ export class Session implements Listener {
     if (!(sendOperations || this.#checkInDue || this.#cancelWanted || this.#done.isUnsent())) return undefined;
     this.#checkInDue = false;
     const request: Request = {};
-    this.#done.addTo(request, !this.#isOpen);
+    this.#done.addTo(request, !this.isOpen);
     if (this.#cancelWanted) {
       // A request's cancel follows its operations, and must not catch those that came after the call.
       this.#cancelWanted = false;
@@ -328,7 +328,7 @@ export class Session implements Listener {
     } else if (ticks - (this.#closingSince ?? ticks) > CLOSE_TICKS) {
       this.end(new TidelockError("CLOSED", `closed before the outcome was known: ${this.#link.trouble()}`));
     } else {
-      this.#link.tick(this.window.unsettled > 0 || !this.#isOpen || this.#done.isAwaited());
+      this.#link.tick(this.window.unsettled > 0 || !this.isOpen || this.#done.isAwaited());
     }
   }
 

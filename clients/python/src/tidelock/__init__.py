@@ -1,7 +1,8 @@
 """Put and take at the ports of a Tidelock cluster. These calls block; `tidelock.aio` has the same for asyncio."""
 
-from tidelock._blocking import Reader, Tidelock, Writer, connect
+from tidelock._blocking import Reader, Tidelock, Worker, Writer, connect
 from tidelock._errors import Code, TidelockError
+from tidelock._lease import Job, RetryLater
 from tidelock._threads import Pending
 from tidelock._values import MAX_VALUE_BYTES, Completed, Outcome, Payload, Refused, Unknown
 
@@ -9,14 +10,17 @@ __all__ = [
     "MAX_VALUE_BYTES",
     "Code",
     "Completed",
+    "Job",
     "Outcome",
     "Payload",
     "Pending",
     "Reader",
     "Refused",
+    "RetryLater",
     "Tidelock",
     "TidelockError",
     "Unknown",
+    "Worker",
     "Writer",
     "connect",
 ]

@@ -1,17 +1,22 @@
 """The blocking client, safe to use from any thread. `_errands` says how it outlasts an interrupt."""
 
-from collections.abc import Sequence
+import asyncio
+import inspect
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
 from tidelock._errands import ERRANDS
 from tidelock._errors import TidelockError
+from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 from tidelock._window import Call, Promise
+from tidelock._worker import WorkerTasks, check_arguments, close_all
 
 _Self = TypeVar("_Self", bound="_Blocking")
 _Opened = TypeVar("_Opened", bound="_Blocking")
@@ -165,11 +170,43 @@ class Reader(PortReader, _Blocking):
         return found
 
 
+class Worker:
+    """Runs a handler on the jobs of a `jobs` buffer, until it is closed."""
+
+    def __init__(self, tasks: WorkerTasks) -> None:
+        self._tasks = tasks
+
+    def wait(self) -> None:
+        """Returns once the worker is closed. It outlasts any outage, but raises if its connector is undeployed, say."""
+        ERRANDS.run(self._tasks.wait())
+
+    def close(self) -> None:
+        """Stops taking, waits for the handlers that run, and then up to five seconds for their reports to be saved."""
+        ERRANDS.close(self._tasks.close())
+
+    def __enter__(self) -> "Worker":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def _attempt(threads: ThreadPoolExecutor, handler: Callable[[Job], object], lease: Lease) -> asyncio.Future[Payload]:
+    def handle() -> Payload:
+        try:
+            return lease.success(handler(lease.job))
+        except BaseException as error:
+            return lease.failure(error)
+
+    return asyncio.wrap_future(threads.submit(handle))
+
+
 class Tidelock:
     """A connection to a cluster. It dials servers as its sessions need them."""
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        self._workers: set[WorkerTasks] = set()
 
     def writer(
         self,
@@ -200,15 +237,41 @@ class Tidelock:
         """Opens CONNECTOR/PORT for takes, like `writer`. A named reader first gets its unacknowledged items again."""
         return self._open(Reader, port, SessionOptions(client, starting_at, window, keep_outcomes))
 
+    def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
+        """Starts a worker on the `work` and `result` ports of a `jobs` buffer. It needs no name.
+
+        The handler runs on up to `concurrency` threads. It returns a job's result, or raises to fail this attempt.
+        """
+        check_arguments(handler, concurrency)
+        if inspect.iscoroutinefunction(handler):
+            raise TypeError("the handler is a coroutine function: use tidelock.aio")
+        threads = ThreadPoolExecutor(concurrency, "tidelock-handler")
+        tasks = WorkerTasks(self._connection, work, result, partial(_attempt, threads, handler))
+
+        def undo() -> None:
+            NETWORK.start(tasks.close())
+
+        try:
+            ERRANDS.run(tasks.start(concurrency, self._workers))
+            return Worker(tasks)
+        except BaseException:
+            ERRANDS.due.append(undo)
+            ERRANDS.wake()
+            raise
+
     def close(self) -> None:
-        """Closes every session that is still open, and then the sockets."""
-        ERRANDS.close(self._connection.close())
+        """Closes every worker, then every session that is still open, and then the sockets."""
+        ERRANDS.close(self._close())
 
     def __enter__(self) -> "Tidelock":
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    async def _close(self) -> None:
+        await close_all(self._workers)
+        await self._connection.close()
 
     def _open(self, kind: type[_Opened], port: str, options: SessionOptions) -> _Opened:
         def undo() -> None:

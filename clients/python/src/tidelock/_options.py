@@ -89,3 +89,12 @@ class SessionOptions:
         self.starting_at = starting_at
         self.window = window
         self.keep_outcomes = keep_outcomes
+        self.accepts_feeds = not keep_outcomes
+
+    @staticmethod
+    def for_worker() -> "SessionOptions":
+        """The cluster erases such a name by itself. A feed would leave handlers idle while a follower catches up."""
+        options = SessionOptions(None, None, MAX_WINDOW, False)
+        options.client = f"tmp-ephemeral-{uuid.uuid4()}"
+        options.accepts_feeds = False
+        return options

@@ -79,7 +79,7 @@ class Session:
         self._check_in_due = False
         self._closed_unopened = self._leave_sent = self._leave_answered = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
-        opening.accepts_feeds = not (puts or options.keep_outcomes)
+        opening.accepts_feeds = not puts and options.accepts_feeds
         self._link = Link(servers, opening, self)
         # An idle session gets no ticks, so that it costs nothing.
         self._ticking = True

@@ -1,20 +1,24 @@
 """The client for asyncio. Use a connection and its sessions from one event loop. Timeouts are in seconds."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+import inspect
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
 from tidelock._errors import TidelockError
+from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._session import Session
 from tidelock._threads import NETWORK
-from tidelock._values import Completed, Outcome, Refused, to_payload
+from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 from tidelock._window import Call, Promise
+from tidelock._worker import WorkerTasks, check_arguments, close_all
 
-__all__ = ["Reader", "Tidelock", "Writer", "connect"]
+__all__ = ["Reader", "Tidelock", "Worker", "Writer", "connect"]
 
 _Self = TypeVar("_Self", bound="_Awaiting")
 
@@ -113,11 +117,44 @@ class Reader(PortReader, _Awaiting):
         raise StopAsyncIteration
 
 
+class Worker:
+    """Runs a handler on the jobs of a `jobs` buffer, until it is closed."""
+
+    def __init__(self, tasks: WorkerTasks) -> None:
+        self._tasks = tasks
+
+    async def wait(self) -> None:
+        """See `tidelock.Worker.wait`."""
+        await self._tasks.wait()
+
+    async def close(self) -> None:
+        """See `tidelock.Worker.close`."""
+        await self._tasks.close()
+
+    async def __aenter__(self) -> "Worker":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+async def _attempt(handler: Callable[[Job], object], lease: Lease) -> Payload:
+    """The handler has a task of its own, so that its cancellation fails one attempt and does not end the worker."""
+
+    async def handle() -> Payload:
+        value = handler(lease.job)
+        return lease.success(await value if inspect.isawaitable(value) else value)
+
+    (report,) = await asyncio.gather(handle(), return_exceptions=True)
+    return lease.failure(report) if isinstance(report, BaseException) else report
+
+
 class Tidelock:
     """A connection to a cluster. It dials servers as its sessions need them."""
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        self._workers: set[WorkerTasks] = set()
 
     async def writer(
         self,
@@ -145,9 +182,19 @@ class Tidelock:
         options = SessionOptions(client, starting_at, window, keep_outcomes)
         return Reader(await self._open(port, options, puts=False), asyncio.Future)
 
+    async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
+        """See `tidelock.Tidelock.worker`. Handlers run on this loop, and no lease is renewed while one blocks it."""
+        check_arguments(handler, concurrency)
+        tasks = WorkerTasks(self._connection, work, result, partial(_attempt, handler))
+        await tasks.start(concurrency, self._workers)
+        return Worker(tasks)
+
     async def close(self) -> None:
-        """Closes every session that is still open, and then the sockets."""
-        await NETWORK.finish(self._connection.close())
+        """Closes every worker, then every session that is still open, and then the sockets."""
+        try:
+            await close_all(self._workers)
+        finally:
+            await NETWORK.finish(self._connection.close())
 
     async def __aenter__(self) -> "Tidelock":
         return self

@@ -21,6 +21,7 @@ import java.util.function.Function;
 public final class Tidelock implements AutoCloseable {
     private final Servers servers;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     private Tidelock(ClusterOptions options) {
@@ -90,7 +91,8 @@ public final class Tidelock implements AutoCloseable {
         try {
             PortReader reader = reader(work, SessionOptions.ephemeral());
             Worker worker = new Worker(this, servers.loop(), reader, writer, concurrency, handler);
-            worker.start();
+            workers.add(worker);
+            worker.start(() -> workers.remove(worker));
             return worker;
         } catch (TidelockException e) {
             var unused = writer.closeAsync();
@@ -107,7 +109,7 @@ public final class Tidelock implements AutoCloseable {
         return servers.loop().executor();
     }
 
-    /** Closes every session that is still open, as its own {@code close} would, and then the sockets. */
+    /** Closes every worker and then every session that is still open, as its own {@code close} would, and then the sockets. */
     @Override
     public void close() {
         Futures.await(shutDown());
@@ -123,6 +125,11 @@ public final class Tidelock implements AutoCloseable {
     }
 
     private CompletableFuture<Void> shutDown() {
+        return CompletableFuture.allOf(workers.stream().map(Worker::closeAsync).toArray(CompletableFuture[]::new))
+                .thenCompose(nothing -> closeSessions());
+    }
+
+    private CompletableFuture<Void> closeSessions() {
         closed = true;
         CompletableFuture<?>[] closing =
                 List.copyOf(sessions).stream().map(Session::close).toArray(CompletableFuture[]::new);

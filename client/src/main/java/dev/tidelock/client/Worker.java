@@ -67,7 +67,8 @@ public final class Worker implements AutoCloseable {
         results = new Reopening<>(writer, port -> cluster.writerAsync(port, SessionOptions.ephemeral()));
     }
 
-    void start() {
+    void start(Runnable onEnd) {
+        var unused = ended.whenComplete((nothing, error) -> onEnd.run());
         loop.executor().execute(() -> loop.addTicker(ticker));
         advanceSoon();
     }

@@ -1,0 +1,37 @@
+/** run-worker WORK RESULT CONCURRENCY: the worker of ../test_workers.py. */
+
+import { existsSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, type Job, Payload, RetryLater, TidelockError } from "tidelock";
+
+interface Orders {
+  awaits?: string;
+  failures?: number;
+  retryMs?: number;
+  letters?: number;
+  text?: string;
+}
+
+async function handle({ attempt, value }: Job<Orders>): Promise<unknown> {
+  console.log("started");
+  while (!existsSync(value.awaits ?? "/")) await sleep(10);
+  if (attempt <= (value.failures ?? 0)) {
+    const message = `attempt "${attempt}" på kaj`;
+    throw value.retryMs === undefined ? new Error(message) : new RetryLater(message, value.retryMs);
+  }
+  if (value.letters !== undefined) return "x".repeat(value.letters);
+  return value.text === undefined ? attempt : Payload.json(value.text);
+}
+
+const [work = "", result = "", concurrency] = process.argv.slice(2);
+const cluster = connect();
+try {
+  const worker = await cluster.worker(work, result, handle, { concurrency: Number(concurrency) });
+  process.stdin.on("end", () => cluster.close()).resume();
+  await worker.wait();
+} catch (error) {
+  if (!(error instanceof TidelockError)) throw error;
+  console.log(`${error.code}: ${error.message}`);
+  process.stdin.destroy();
+  await cluster.close();
+}

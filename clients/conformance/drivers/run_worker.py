@@ -1,0 +1,62 @@
+"""run_worker.py blocking|asyncio WORK RESULT CONCURRENCY: the worker of ../test_workers.py."""
+
+import asyncio
+import os
+import sys
+import threading
+import time
+
+import tidelock
+import tidelock.aio
+
+style, work, result, concurrency = sys.argv[1:]
+
+
+def begin(job: tidelock.Job) -> str:
+    os.write(1, b"started\n")
+    return str(job.value.get("awaits", "/"))
+
+
+def end(job: tidelock.Job) -> object:
+    if job.attempt <= job.value.get("failures", 0):
+        message = f'attempt "{job.attempt}" på kaj'
+        delay_millis = job.value.get("retryMs")
+        raise OSError(message) if delay_millis is None else tidelock.RetryLater(message, delay_millis / 1000)
+    if "letters" in job.value:
+        return "x" * job.value["letters"]
+    return tidelock.Payload.json(job.value["text"]) if "text" in job.value else job.attempt
+
+
+def handle(job: tidelock.Job) -> object:
+    awaited = begin(job)
+    while not os.path.exists(awaited):
+        time.sleep(0.01)
+    return end(job)
+
+
+async def handle_on_loop(job: tidelock.Job) -> object:
+    awaited = begin(job)
+    while not os.path.exists(awaited):
+        await asyncio.sleep(0.01)
+    return end(job)
+
+
+def run() -> None:
+    with tidelock.connect() as cluster:
+        worker = cluster.worker(work, result, handle, concurrency=int(concurrency))
+        threading.Thread(target=lambda: os.read(0, 1) or cluster.close(), daemon=True).start()
+        worker.wait()
+
+
+async def run_on_loop() -> None:
+    async with tidelock.aio.connect() as cluster:
+        worker = await cluster.worker(work, result, handle_on_loop, concurrency=int(concurrency))
+        loop = asyncio.get_running_loop()
+        loop.add_reader(0, lambda: loop.remove_reader(0) and loop.create_task(cluster.close()))
+        await worker.wait()
+
+
+try:
+    run() if style == "blocking" else asyncio.run(run_on_loop())
+except tidelock.TidelockError as error:
+    print(f"{error.code.name}: {error}")

@@ -1,0 +1,210 @@
+"""Runs a handler on the jobs of a `jobs` buffer. It lives on the caller's event loop, or else on the network's.
+
+Each of `concurrency` tasks takes a job, has it handled while it renews the lease, and reports. A worker keeps nothing
+that matters: the buffer gives a job again if no report comes, and ignores a second. So a take is acknowledged at once,
+and a session that ends is replaced.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import cast
+
+from tidelock._errors import Code, TidelockError
+from tidelock._lease import Lease
+from tidelock._options import SessionOptions
+from tidelock._ports import Connection, new_call
+from tidelock._session import Session
+from tidelock._threads import NETWORK
+from tidelock._ticker import TICK_SECONDS
+from tidelock._values import Completed, Outcome, Payload
+
+MAX_CONCURRENCY = 8_192
+_CLOSE_SECONDS = 5
+
+# Runs the handler, and gives the report of what it returned or raised.
+Attempt = Callable[[Lease], Awaitable[Payload]]
+
+
+async def close_all(workers: set["WorkerTasks"]) -> None:
+    await asyncio.gather(*(worker.close() for worker in workers))
+
+
+def check_arguments(handler: object, concurrency: int) -> None:
+    if not callable(handler):
+        raise TypeError("the handler must be a function")
+    if not (isinstance(concurrency, int) and 1 <= concurrency <= MAX_CONCURRENCY):
+        raise ValueError(f"the concurrency must be from 1 to {MAX_CONCURRENCY}, not {concurrency}")
+
+
+class _Reopening:
+    """A session on one port, which is replaced under a new name when it ends."""
+
+    session: Session
+
+    def __init__(self, connection: Connection, port: str, puts: bool) -> None:
+        self._connection, self._port, self._puts = connection, port, puts
+        self._turn = asyncio.Lock()
+        self._failure: TidelockError | None = None
+
+    async def open(self) -> None:
+        opening = self._connection.open(self._port, SessionOptions.for_worker(), self._puts, asyncio.get_running_loop())
+        self.session = await NETWORK.call(opening)
+
+    async def ready(self) -> Session:
+        """Raises if trying again cannot help."""
+        async with self._turn:
+            while not self.session.is_open():
+                if self._failure is not None:
+                    raise TidelockError(self._failure.code, self._failure.message)
+                await asyncio.sleep(TICK_SECONDS)
+                try:
+                    await self.open()
+                except TidelockError as error:
+                    self._failure = None if error.code in (Code.UNREACHABLE, Code.TOO_MANY) else error
+        return self.session
+
+
+class WorkerTasks:
+    def __init__(self, connection: Connection, work: str, result: str, attempt: Attempt) -> None:
+        self._work = _Reopening(connection, work, puts=False)
+        self._results = _Reopening(connection, result, puts=True)
+        self._attempt = attempt
+        self._closing = asyncio.Event()
+        self._ended: asyncio.Task[None] | None = None
+        self._failure: Exception | None = None
+        self._running = 0
+        self._busy_at = 0.0
+
+    async def start(self, concurrency: int, running: set["WorkerTasks"]) -> None:
+        """It is among the `running` until it has ended."""
+        await self._results.open()
+        try:
+            await self._work.open()
+        except BaseException:
+            self._results.session.start_closing()
+            raise
+        running.add(self)
+        self._ended = asyncio.create_task(self._run(concurrency))
+        self._ended.add_done_callback(lambda _: running.discard(self))
+
+    async def wait(self) -> None:
+        await self._join()
+        if self._failure is not None:
+            raise self._failure
+
+    async def close(self) -> None:
+        self._closing.set()
+        await self._join()
+
+    async def _join(self) -> None:
+        if self._ended is not None:
+            await asyncio.wait([self._ended])
+
+    async def _run(self, concurrency: int) -> None:
+        tasks = {asyncio.create_task(self._serve()) for _ in range(concurrency)}
+        try:
+            await self._closing.wait()
+            self._work.session.cancel()
+            self._busy_at = time.monotonic()
+            while tasks and (self._running or time.monotonic() < self._busy_at + _CLOSE_SECONDS):
+                _, tasks = await asyncio.wait(tasks, timeout=0.5)
+        finally:
+            self._closing.set()
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*(NETWORK.finish(port.session.close()) for port in (self._work, self._results)))
+
+    async def _serve(self) -> None:
+        """One report may be on its way during the next job. More would pile up while their leases run out."""
+        reports: list[asyncio.Task[None]] = []
+        try:
+            while lease := await self._take():
+                reports.append(asyncio.create_task(self._report(lease, await self._handle(lease))))
+                if len(reports) > 1:
+                    await reports.pop(0)
+            await asyncio.gather(*reports)
+        except Exception as error:
+            self._fail(error)
+            await asyncio.gather(*reports)
+        finally:
+            for report in reports:
+                report.cancel()
+
+    def _fail(self, error: Exception) -> None:
+        if not self._closing.is_set():
+            self._failure = error
+            self._closing.set()
+
+    async def _take(self) -> Lease | None:
+        """None once the worker is closing."""
+        while not self._closing.is_set():
+            session = self._work.session
+            if not session.is_open():
+                await self._work.ready()
+                continue
+            outcome: asyncio.Future[Outcome] = asyncio.Future()
+            call = new_call(outcome, None)
+            try:
+                session.take(call)
+                told = await outcome
+            except TidelockError:
+                await asyncio.sleep(TICK_SECONDS)
+                continue
+            with session.lock:
+                taken = session.takers.claim(call, told)
+            if isinstance(taken, Completed):
+                return _accept(session, taken)
+        return None
+
+    async def _handle(self, lease: Lease) -> Payload:
+        renewing = asyncio.create_task(self._renew(lease))
+        self._running += 1
+        try:
+            return await self._attempt(lease)
+        finally:
+            renewing.cancel()
+            self._running -= 1
+            self._busy_at = time.monotonic()
+
+    async def _renew(self, lease: Lease) -> None:
+        due = time.monotonic() + lease.renewal_seconds
+        with suppress(TidelockError):  # The job's report meets the same error.
+            while True:
+                await asyncio.sleep(due - time.monotonic())
+                due = time.monotonic() + lease.renewal_seconds
+                await self._put(lease.renewal())
+
+    async def _report(self, lease: Lease, report: Payload) -> None:
+        try:
+            if (refusal := await self._put(report)) is not None:
+                await self._put(lease.error(f"the report was refused: {refusal}"))
+        except TidelockError as error:
+            self._fail(error)
+
+    async def _put(self, report: Payload) -> str | None:
+        """Returns why the cluster did not take it."""
+        while True:
+            session = await self._results.ready()
+            outcome: asyncio.Future[Outcome] = asyncio.Future()
+            try:
+                if (admission := session.put(report, new_call(outcome, None), asyncio.Future)) is not None:
+                    await cast("asyncio.Future[None]", admission)
+                told = await outcome
+                return None if isinstance(told, Completed) else told.reason
+            except TidelockError as error:
+                if error.code in (Code.BAD_REQUEST, Code.TOO_LARGE):
+                    return error.message
+                await asyncio.sleep(TICK_SECONDS)
+
+
+def _accept(session: Session, taken: Completed) -> Lease:
+    try:
+        lease = Lease(taken.item)
+    except (ValueError, RecursionError):
+        advice = f"To get back what was taken, run: tidelock collect {session.port} --client {session.options.client}"
+        raise TidelockError(Code.BAD_REQUEST, f"{session.port} is not the work of a jobs buffer. {advice}") from None
+    with session.lock:
+        session.release(taken.seq)
+    return lease

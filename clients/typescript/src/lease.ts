@@ -1,0 +1,82 @@
+import { inspect } from "node:util";
+import { Payload, toPayload } from "./values.js";
+
+/** A ticket ends with its lease, in milliseconds. */
+const TICKET = /^\d+-[0-9a-f]+-(\d{1,18})$/;
+/** Two renewals in a row may be late. */
+const RENEWALS_PER_LEASE = 3;
+/** Node would run a longer timer at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
+const MAX_ERROR_CHARACTERS = 4096;
+
+/** One attempt at a job. */
+export interface Job<Value = unknown> {
+  /** Names this attempt, and no other in the cluster. */
+  readonly ticket: string;
+  /** Counts from 1. */
+  readonly attempt: number;
+  /** What was put, as `JSON.parse` reads it. */
+  readonly value: Value;
+  /** All that `work` gave, exactly. */
+  readonly item: Payload;
+}
+
+/** A handler throws this to fail an attempt and postpone the next, and with it the job's key. */
+export class RetryLater extends Error {
+  override readonly name = "RetryLater";
+
+  constructor(
+    message: string,
+    readonly delayMs: number,
+  ) {
+    super(message);
+    if (!(delayMs >= 0 && delayMs < Infinity))
+      throw new RangeError(`the delay must be a number from 0, not ${delayMs}`);
+  }
+}
+
+/** A job that a worker holds. It reads the JSON that `work` gives, and writes what `result` takes. */
+export class Lease {
+  private constructor(
+    readonly job: Job,
+    readonly renewalMs: number,
+  ) {}
+
+  /** Undefined if the item is no job. */
+  static of(item: Payload): Lease | undefined {
+    try {
+      const { ticket, attempt, job } = item.parse() as { ticket: string; attempt: number; job: unknown };
+      const leaseMs = TICKET.exec(ticket)?.[1];
+      if (leaseMs === undefined || job === undefined) return undefined;
+      const renewalMs = Math.min(MAX_TIMER_MS, Number(leaseMs) / RENEWALS_PER_LEASE);
+      return new Lease({ ticket, attempt, value: job, item }, renewalMs);
+    } catch {
+      return undefined;
+    }
+  }
+
+  renewal(): Payload {
+    return toPayload({ ticket: this.job.ticket, extend: true });
+  }
+
+  /** Throws if the cluster would not take the value. */
+  success(value: unknown): Payload {
+    if (!(value instanceof Payload)) return toPayload({ ticket: this.job.ticket, value: value ?? null });
+    if (value.opaque) throw new TypeError("the handler's result must be JSON");
+    value.parse();
+    return toPayload(Payload.json(`{"ticket":"${this.job.ticket}","value":${value.text()}}`));
+  }
+
+  failure(error: unknown): Payload {
+    if (error instanceof RetryLater) return this.error(error.message, error.delayMs);
+    return this.error(error instanceof Error || typeof error === "string" ? String(error) : inspect(error));
+  }
+
+  error(message: string, retryMs = 0): Payload {
+    return toPayload({
+      ticket: this.job.ticket,
+      error: message.slice(0, MAX_ERROR_CHARACTERS).toWellFormed(),
+      retryMs,
+    });
+  }
+}
