@@ -69,7 +69,7 @@ class Queue:
     def names_at(self, port: str) -> list[str]:
         connector, name = self.port(port).split("/")
         ports = shared_cluster().call("inspect", connector=connector)["ports"]
-        return [client["client"] for each in ports if each["port"].endswith(name) for client in each["clients"]]
+        return [client["client"] for each in ports if each["name"] == name for client in each["clients"]]
 
     def _take_one(self, reader: tidelock.Reader) -> Any:
         taken = reader.take(PATIENCE_SECONDS)

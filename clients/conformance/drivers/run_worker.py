@@ -41,10 +41,15 @@ async def handle_on_loop(job: tidelock.Job) -> object:
     return end(job)
 
 
+def close_at_end_of_input(cluster: tidelock.Tidelock) -> None:
+    os.read(0, 1)
+    cluster.close()
+
+
 def run() -> None:
     with tidelock.connect() as cluster:
         worker = cluster.worker(work, result, handle, concurrency=int(concurrency))
-        threading.Thread(target=lambda: os.read(0, 1) or cluster.close(), daemon=True).start()
+        threading.Thread(target=close_at_end_of_input, args=[cluster], daemon=True).start()
         worker.wait()
 
 

@@ -115,6 +115,8 @@ export class Link {
   #stopped = false;
   #searchTicks = 0;
   #rounds = 0;
+  /** Only this server can take its rejection back. The others redirect to it all along. */
+  #rejectedBy = "";
   #rejectedSince: number | undefined;
 
   constructor(servers: Servers, open: Open, listener: Listener) {
@@ -362,7 +364,7 @@ export class Link {
     const wasLeader = stream === this.#current;
     this.#drop(stream);
     if (wasLeader && leader !== "") this.#lostLeader = "";
-    this.#rejectedSince = undefined;
+    if (stream.address === this.#rejectedBy) this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
     this.#trouble.redirected(stream.address, leader, fallbacks);
     if (this.#streams.has(leader)) {
@@ -390,6 +392,7 @@ export class Link {
     this.#trouble.rejected(address, error.message);
     const renewable = error.code === "UNAUTHENTICATED" && typeof this.#servers.settings.token === "function";
     if ((error.code === "NOT_FOUND" || renewable) && this.#everOpened) {
+      this.#rejectedBy = address;
       this.#rejectedSince ??= this.#searchTicks;
       if (this.#searchTicks - this.#rejectedSince >= REJECTED_TICKS) this.#listener.end(error);
     } else if (error.code !== "TOO_MANY") {

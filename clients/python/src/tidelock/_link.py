@@ -85,6 +85,8 @@ class Link:
         self._search_ticks = 0
         self._rounds = 0
         self._rejected_since: int | None = None
+        # Only this server can take its rejection back. The others redirect to it all along.
+        self._rejected_by = ""
         self._trouble = Trouble(opening.port)
 
     def wake(self) -> None:
@@ -274,7 +276,8 @@ class Link:
         self._drop(stream)
         if was_leader and redirect.leader:
             self._opening.lost_leader = ""
-        self._rejected_since = None
+        if stream.address == self._rejected_by:
+            self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
         self._trouble.redirected(stream.address, redirect)
         if redirect.leader in self._streams:
@@ -298,6 +301,7 @@ class Link:
         self._trouble.rejected(address, str(error))
         renewable = error.code is Code.UNAUTHENTICATED and callable(self._servers.options.token)
         if (error.code is Code.NOT_FOUND or renewable) and self._ever_opened:
+            self._rejected_by = address
             if self._rejected_since is None:
                 self._rejected_since = self._search_ticks
             if self._search_ticks - self._rejected_since >= _REJECTED_TICKS:

@@ -109,6 +109,8 @@ final class Link {
     private int strays;
     private int strayAtTick = FIRST_STRAY_TICKS;
     private int rejectedSinceTick = -1;
+    /** Only this server can take its rejection back. The others redirect to it all along. */
+    private String rejectedBy = "";
 
     Link(Servers servers, Open open, Listener listener) {
         this.servers = servers;
@@ -520,7 +522,9 @@ final class Link {
             if (wasLeader && !redirect.getLeader().isEmpty()) {
                 lostLeader = "";
             }
-            rejectedSinceTick = -1;
+            if (address.equals(rejectedBy)) {
+                rejectedSinceTick = -1;
+            }
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             trouble.redirected(address, redirect);
             if (redirect.getLeader().isEmpty()) {
@@ -549,6 +553,7 @@ final class Link {
             boolean renewable =
                     error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;
             if ((error.code() == Code.NOT_FOUND || renewable) && everOpened) {
+                rejectedBy = address;
                 if (rejectedSinceTick < 0) {
                     rejectedSinceTick = searchTicks;
                 }
