@@ -46,6 +46,18 @@ final class Comparisons {
         };
     }
 
+    /** A test for an expression of any shape. It answers where the first operands of its junctions have one, and decide. */
+    static Test leading(CelExpr expression) {
+        Test whole = of(expression);
+        String function = expression.callOrDefault().function();
+        if (whole != null || !(function.equals("_&&_") || function.equals("_||_"))) {
+            return whole == null ? _ -> null : whole;
+        }
+        Test first = leading(expression.call().args().getFirst());
+        Boolean decisive = function.equals("_||_");
+        return item -> decisive.equals(first.apply(item)) ? decisive : null;
+    }
+
     /** For an expression that has a test: the fields that it reads, in order, each with the doubles, strings and truths that it is compared with. */
     static ImmutableSetMultimap<String, Object> constants(CelExpr expression) {
         String flag = field(expression);

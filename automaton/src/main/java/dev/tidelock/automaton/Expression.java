@@ -8,6 +8,7 @@ import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelKind;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -46,6 +47,7 @@ final class Expression {
     private final CelExpr syntax;
     private final Meter.Tariff tariff;
     private final Comparisons.@Nullable Test shortCut;
+    private final Comparisons.Test leading;
     private final ImmutableSetMultimap<String, Object> comparedConstants;
 
     /** Whether it needs a {@link LargeStack} whatever its items are. */
@@ -55,6 +57,8 @@ final class Expression {
 
     /** If not null, the expression is {@code value}, and fails on what this turns down. */
     private @Nullable InletCheck check;
+
+    private boolean checksResult;
 
     Expression(String text, List<String> variables, CelAbstractSyntaxTree tree, CelRuntime.Program program) {
         this.text = text;
@@ -66,6 +70,7 @@ final class Expression {
         mayExceedJson = !SCALARS.contains(tree.getResultType().kind())
                 && tree.getTypeMap().values().stream().anyMatch(type -> BEYOND_JSON.contains(type.kind()));
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
+        leading = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.leading(syntax) : _ -> null;
         comparedConstants = shortCut == null ? ImmutableSetMultimap.of() : Comparisons.constants(syntax);
         deep = CelNavigableExpr.fromExpr(syntax)
                         .allNodes()
@@ -89,10 +94,21 @@ final class Expression {
 
     /** An expression that gives the very item, if it passes the check. */
     static Expression checking(InletCheck check) {
-        Expression item = Expressions.compile(Expressions.ITEM, List.of(Expressions.ITEM));
-        Expression checking = new Expression(item.text, item.variables, item.tree, item.program);
+        Expression checking = identity();
         checking.check = check;
         return checking;
+    }
+
+    /** See {@link Primitive.ResultCheck}. */
+    static Expression checkingResult() {
+        Expression checking = identity();
+        checking.checksResult = true;
+        return checking;
+    }
+
+    private static Expression identity() {
+        Expression item = Expressions.compile(Expressions.ITEM, List.of(Expressions.ITEM));
+        return new Expression(item.text, item.variables, item.tree, item.program);
     }
 
     /** Null unless it checks for a join, which has room for some items and not for others. */
@@ -157,10 +173,13 @@ final class Expression {
     }
 
     boolean holds(Effort effort, Value item) throws ExpressionException {
+        if (item.isWithheld()) {
+            return false;
+        }
         effort.enter();
         try {
             effort.read(item.size());
-            Boolean plain = shortCut == null ? null : shortCut.apply(item);
+            Boolean plain = leading.apply(item);
             if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
                 return truth;
             }
@@ -175,6 +194,15 @@ final class Expression {
     Value apply(Effort effort, Value... arguments) throws ExpressionException {
         effort.enter();
         try {
+            if (arguments.length == 1 && arguments[0].isWithheld()) {
+                return arguments[0];
+            }
+            if (checksResult) {
+                if (arguments[0].equals(Primitive.ResultCheck.FAILED)) {
+                    throw new ExpressionException(text, "a transformer has failed on the item");
+                }
+                return arguments[0];
+            }
             if (check != null) {
                 check.require(effort, arguments[0]);
                 return arguments[0];

@@ -169,6 +169,7 @@ final class Wiring {
                         new RuleTable(rules.rules(), in.length, out.length, shifted(atom.cells(), firstEnd)));
             case Primitive.InletCheck check ->
                 new Atom(Kind.TRANSFORMER, in, out, Expression.checking(new InletCheck(check)));
+            case Primitive.ResultCheck _ -> new Atom(Kind.TRANSFORMER, in, out, Expression.checkingResult());
             case Primitive.Fifo _, Primitive.Keyed _ ->
                 throw new IllegalArgumentException("a buffer has ends, and is no atom");
         };

@@ -220,6 +220,20 @@ class ExpressionsTest {
         assertThat(answered).isGreaterThan(2_000);
     }
 
+    @Test
+    void aLeadingComparisonAnswersOnlyWhereItDecides() throws Exception {
+        Comparisons.Test both = Comparisons.leading(
+                Expressions.compile("value.a > 1 && value.b.size() > 1", VALUE).syntax());
+        Comparisons.Test either = Comparisons.leading(
+                Expressions.compile("value.a > 1 || value.b.size() > 1", VALUE).syntax());
+
+        assertThat(both.apply(Value.json("{\"a\":0}"))).isFalse();
+        assertThat(both.apply(Value.json("{\"a\":2}"))).isNull();
+        assertThat(either.apply(Value.json("{\"a\":0}"))).isNull();
+        assertThat(either.apply(Value.json("{\"a\":2}"))).isTrue();
+        assertThat(either.apply(Value.json("{}"))).isNull();
+    }
+
     private static Optional<Boolean> outcome(Callable<@Nullable Object> evaluation) {
         try {
             return evaluation.call() instanceof Boolean truth ? Optional.of(truth) : Optional.empty();

@@ -101,7 +101,7 @@ public final class ConnectorCheck {
             case Primitive.Join join ->
                 inputs == join.inputs() && inputs >= 1 && inputs <= ConnectorLimits.JOIN_INPUTS && outputs == 2;
             case Primitive.Jobs _ -> inputs == 2 && outputs == 3;
-            case Primitive.InletCheck _ -> false;
+            case Primitive.InletCheck _, Primitive.ResultCheck _ -> false;
             default -> inputs == 1 && outputs == 1;
         };
         if (!fits) {

@@ -132,6 +132,12 @@ public sealed interface Primitive {
     /** Passes an item that the buffer can use at that input, and fails like an expression on any other. Only plans have it. */
     record InletCheck(Keyed buffer, int input) implements Primitive {}
 
+    /** Stands for transformers that another shard has run: it fails on {@link #FAILED}, and passes any other item. Only offers have it. */
+    record ResultCheck() implements Primitive {
+        /** No item is like it, since it is not JSON. */
+        public static final Value FAILED = Value.json("");
+    }
+
     /** A rule-based automaton: in a step, at most one of its rules fires. */
     record Rules(List<Cell> cells, List<Rule> rules) implements Primitive {}
 

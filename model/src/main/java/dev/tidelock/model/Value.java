@@ -45,6 +45,8 @@ public final class Value {
     private volatile @Nullable Object decoded;
     private boolean shared;
 
+    private boolean withheld;
+
     public Value(ByteString bytes, boolean opaque) {
         this(bytes, bytes.size(), opaque);
     }
@@ -69,6 +71,18 @@ public final class Value {
     @JsonCreator
     public static Value json(String text) {
         return new Value(ByteString.copyFromUtf8(text), false);
+    }
+
+    /** Stands for the item with that fingerprint, which filters on another shard drop. Transformers pass it, and every filter drops it. */
+    public static Value withheld(long fingerprint) {
+        Value standIn = json("\"<dropped by a filter>\"");
+        standIn.fingerprint = fingerprint;
+        standIn.withheld = true;
+        return standIn;
+    }
+
+    public boolean isWithheld() {
+        return withheld;
     }
 
     public ByteString bytes() {
@@ -153,6 +167,8 @@ public final class Value {
         return this == other
                 || (other instanceof Value that
                         && opaque == that.opaque
+                        && withheld == that.withheld
+                        && (!withheld || fingerprint == that.fingerprint)
                         && size == that.size
                         && bytes().equals(that.bytes()));
     }

@@ -3,6 +3,7 @@ package dev.tidelock.engine.commit;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordReader;
@@ -10,6 +11,8 @@ import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -66,6 +69,10 @@ final class Binding {
                 names.addNames(holds.get(place).end().definition.name());
             }
             if (lastOfNeed.get(place)) {
+                Value item = holds.get(place).value();
+                if (item != null && holds.get(place).end().kind() == End.Kind.PUT) {
+                    names.setPut(Wire.item(item));
+                }
                 all.add(names.build());
                 names.clear();
             }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.commit;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
@@ -154,15 +155,21 @@ public final class Round {
     }
 
     /** To be called once for each step that commits, in order. */
-    Map<LiveEnd, List<String>> takeNames(List<Hold> step) {
+    Map<LiveEnd, List<TracedStep.Use>> takeNames(List<Hold> step) {
         if (usedNames.isEmpty()) {
             return Map.of();
         }
-        Map<LiveEnd, List<String>> names = new HashMap<>();
+        Map<LiveEnd, List<TracedStep.Use>> names = new HashMap<>();
         for (Hold hold : step) {
             Iterator<Messages.Notice.Names> used = usedNames.get(hold.end().piece);
             if (used != null) {
-                names.putIfAbsent(hold.end(), used.next().getNamesList());
+                Messages.Notice.Names ports = used.next();
+                Value value = ports.hasPut() ? Wire.value(ports.getPut()) : hold.value();
+                names.putIfAbsent(
+                        hold.end(),
+                        ports.getNamesList().stream()
+                                .map(name -> new TracedStep.Use(hold.end().kind(), name, value))
+                                .toList());
             }
         }
         return names;

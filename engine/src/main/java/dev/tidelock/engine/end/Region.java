@@ -167,7 +167,7 @@ public abstract class Region {
     }
 
     /** The same, with the ports that the step uses inside each fold, for traces. */
-    public void stepHappened(List<Hold> holds, Map<LiveEnd, List<String>> hidden) {
+    public void stepHappened(List<Hold> holds, Map<LiveEnd, List<TracedStep.Use>> hidden) {
         for (Hold hold : holds) {
             if (hold.refusal() != null) {
                 return;
@@ -183,9 +183,12 @@ public abstract class Region {
                     .filter(hold -> hold.role() != Hold.Role.REASON)
                     .flatMap(hold -> hidden
                             .getOrDefault(
-                                    hold.end(), List.of(hold.end().definition.name()))
-                            .stream()
-                            .map(name -> new TracedStep.Use(hold.end().kind(), name, hold.value())))
+                                    hold.end(),
+                                    List.of(new TracedStep.Use(
+                                            hold.end().kind(),
+                                            hold.end().definition.name(),
+                                            hold.value())))
+                            .stream())
                     .toList();
             TracedStep step = new TracedStep(part.tracers.steps(), stepId, Journal.isNegotiated(stepId), uses);
             context.afterCommit(() -> part.tracers.tell(step));

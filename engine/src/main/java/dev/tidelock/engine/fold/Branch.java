@@ -1,5 +1,6 @@
 package dev.tidelock.engine.fold;
 
+import dev.tidelock.automaton.Pipeline;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * All that lies behind one cut wire of a fragment, if that is a tree with only ports at its leaves. Items either merge towards the
- * wire, through filters, or spread from it, through replicators and routers.
+ * wire, through filters and transformers, or spread from it, through replicators and routers.
  *
  * @param nodes the wire's node first, and each other after the one through which it reaches the wire
  */
@@ -77,7 +78,7 @@ record Branch(Cut cut, List<Node> nodes) {
             }
             for (Fragment.Atom atom : further) {
                 Primitive channel = atom.primitive();
-                boolean fits = merges ? channel instanceof Primitive.Filter : channel instanceof Primitive.Router;
+                boolean fits = merges ? Pipeline.admits(channel) : channel instanceof Primitive.Router;
                 if (!fits && !(channel instanceof Primitive.Sync)) {
                     return Optional.empty();
                 }

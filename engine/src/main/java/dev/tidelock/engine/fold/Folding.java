@@ -11,6 +11,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -81,11 +82,19 @@ public final class Folding {
         Map<Integer, Integer> numbers = new LinkedHashMap<>();
         UnaryOperator<Integer> number =
                 node -> node == End.NO_NODE ? node : numbers.computeIfAbsent(node, _ -> numbers.size());
-        List<End> ends = offered.stream()
-                .map(end -> end.definition)
-                .map(end -> new End(end.kind(), end.name(), number.apply(end.node()), end.lossy(), end.initial()))
-                .toList();
-        List<Fragment.Atom> atoms = fragment.atoms().stream()
+        List<End> ends = new ArrayList<>();
+        List<Fragment.Atom> atoms = new ArrayList<>();
+        for (LiveEnd live : offered) {
+            End end = live.definition;
+            int node = number.apply(end.node());
+            if (live instanceof SourceFold fold && fold.offersFailures()) {
+                int inner = number.apply(branches.get(fold.index).nodes().getLast().index);
+                atoms.add(new Fragment.Atom(new Primitive.ResultCheck(), List.of(inner), List.of(node), List.of()));
+                node = inner;
+            }
+            ends.add(new End(end.kind(), end.name(), node, end.lossy(), end.initial()));
+        }
+        fragment.atoms().stream()
                 .filter(atom -> atom.inputs().stream().noneMatch(hidden::get))
                 .map(atom -> new Fragment.Atom(
                         atom.primitive(),
@@ -94,7 +103,7 @@ public final class Folding {
                         atom.cells().stream()
                                 .map(cell -> own.ends.get(cell).offeredIndex)
                                 .toList()))
-                .toList();
+                .forEach(atoms::add);
         List<Cut> cuts = fragment.cuts().stream()
                 .map(cut -> new Cut(cut.wire(), number.apply(cut.node()), cut.outgoing(), cut.neighbour()))
                 .toList();

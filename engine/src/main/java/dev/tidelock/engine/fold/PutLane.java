@@ -1,6 +1,6 @@
 package dev.tidelock.engine.fold;
 
-import dev.tidelock.automaton.Filters;
+import dev.tidelock.automaton.Pipeline;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.port.ClientLane;
@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>The client's {@link Lane#offered} is the first seq that has not been judged, since a withdrawal lowers that.
  */
 final class PutLane extends Lane {
+    /** Its transformers run ahead of its steps until their results take so much. */
+    private static final long MOST_RESULT_BYTES = 4L << 20;
+
+    /** @param item as it reaches the wire */
     private record Put(long seq, Value item) {}
 
     final ClientLane client;
-    final @Nullable Filters filters;
+    final @Nullable Pipeline way;
 
     /** Kept by the sifter. */
     boolean queued;
@@ -31,17 +35,19 @@ final class PutLane extends Lane {
     private final SourceFold fold;
     private final Ring<Put> passed;
 
-    /** The causes for stopped puts on which a filter has failed, by seq. */
+    /** The causes for puts on which an expression has failed, by seq. */
     private final NavigableMap<Long, String> refusals = new TreeMap<>();
 
     /** The puts below this seq were held by an earlier leader's rounds, and have not been judged. */
     private long judgedFrom;
 
-    PutLane(SourceFold fold, int id, ClientLane client, @Nullable Filters filters) {
+    private long resultBytes;
+
+    PutLane(SourceFold fold, int id, ClientLane client, @Nullable Pipeline way) {
         super(fold, id);
         this.fold = fold;
         this.client = client;
-        this.filters = filters;
+        this.way = way;
         this.passed = new Ring<>(client.position());
     }
 
@@ -83,13 +89,19 @@ final class PutLane extends Lane {
     void follow() {
         forgetSettled();
         forgetWithdrawn();
-        while (filters == null && hasMore()) {
-            note(Filters.Verdict.PASSED);
+        while (way == null && hasMore()) {
+            passed.add(new Put(client.offered, unjudged()));
+            client.offered++;
         }
-        if (hasMore() || isFirstStopped()) {
+        if ((hasMore() && !isAhead()) || isFirstStopped()) {
             fold.sifter.add(this);
         }
         publish();
+    }
+
+    /** Whether it has results enough, until a step uses one. */
+    boolean isAhead() {
+        return resultBytes > 0 && (resultBytes >= MOST_RESULT_BYTES || !fold.region.part.account.hasRoomToWait(false));
     }
 
     /** The item that is to be judged next, if it {@linkplain #hasMore has more}. */
@@ -98,10 +110,12 @@ final class PutLane extends Lane {
     }
 
     /** Takes the verdict on that item. The last of a batch must be followed by {@link #publish}. */
-    void note(Filters.Verdict verdict) {
-        if (verdict.passes()) {
-            passed.add(new Put(client.offered, unjudged()));
-        } else if (verdict.refusal() != null) {
+    void note(Pipeline.Verdict verdict) {
+        if (verdict.result() != null) {
+            passed.add(new Put(client.offered, verdict.result()));
+            countResults(passed.end() - 1, passed.end(), 1);
+        }
+        if (verdict.refusal() != null) {
             refusals.put(client.offered, verdict.refusal());
         }
         client.offered++;
@@ -139,8 +153,11 @@ final class PutLane extends Lane {
             fold.region.context.count(Counter.HELD_DROPS);
             bound.add(stopped(earlier, hold.step()));
         }
-        bound.add(hold.at(client, seq));
-        return true;
+        if (hold.role() != Hold.Role.USE) {
+            return bound.add(hold.at(client, seq));
+        }
+        String refusal = hold.refusal() == null ? null : refusals.getOrDefault(seq, hold.refusal());
+        return bound.add(use(seq, hold.step(), hold.stepId(), refusal));
     }
 
     private void fireAllStopped() {
@@ -151,7 +168,10 @@ final class PutLane extends Lane {
 
     private Hold stopped(long seq, int step) {
         long stepId = fold.region.context.journal.newStepId(false);
-        String refusal = refusals.isEmpty() ? null : refusals.get(seq);
+        return use(seq, step, stepId, refusals.isEmpty() ? null : refusals.get(seq));
+    }
+
+    private Hold use(long seq, int step, long stepId, @Nullable String refusal) {
         return new Hold(client.end, Hold.Role.USE, client, seq, step, stepId, client.item(seq), refusal);
     }
 
@@ -159,8 +179,18 @@ final class PutLane extends Lane {
         return client.end.isOutOfService() ? client.position() : client.limit();
     }
 
+    private void countResults(long from, long past, int sign) {
+        for (long index = from; way != null && way.hasTransformer() && index < past; index++) {
+            long moreBytes = (long) sign * item(index).heapBytes();
+            resultBytes += moreBytes;
+            fold.sifter.countResults(moreBytes);
+        }
+    }
+
     private void forgetSettled() {
-        passed.dropBefore(indexOf(client.position()));
+        long unsettled = indexOf(client.position());
+        countResults(passed.start(), unsettled, -1);
+        passed.dropBefore(unsettled);
         if (!refusals.isEmpty()) {
             refusals.headMap(client.position()).clear();
         }
@@ -174,7 +204,9 @@ final class PutLane extends Lane {
             client.offered = firstFree;
         }
         client.offered = Math.clamp(seqLimit(), firstFree, client.offered);
-        passed.dropFrom(indexOf(client.offered));
+        long withdrawn = indexOf(client.offered);
+        countResults(withdrawn, passed.end(), -1);
+        passed.dropFrom(withdrawn);
         offered = Math.min(offered, passed.end());
         if (!refusals.isEmpty()) {
             refusals.tailMap(client.offered).clear();

@@ -2,30 +2,35 @@ package dev.tidelock.engine.fold;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Filters;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Pipeline;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Turnstile;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link SourceFold}'s filters, once for each put, and fires the puts that they stop. It does so in its connector's slice of a
+ * Runs a {@link SourceFold}'s expressions, once for each put, and fires the puts that they stop. It does so in its connector's slice of a
  * turn. As with a search, a put that takes longer is judged again {@link Aside}, and so are those after it until one is quick.
+ * Results count as the memory of waiting requests. A fold may always have one.
  */
 final class Sifter {
     /** Puts of one client before the others have their turn. */
     private static final int PUTS_AT_A_TIME = 64;
 
-    private record Judged(Filters.Verdict verdict, long tookNanos) {}
+    private record Judged(Pipeline.Verdict verdict, long tookNanos) {}
 
     private final Fold fold;
     private final Region region;
@@ -33,6 +38,12 @@ final class Sifter {
     private final Chore run;
     private final Turnstile.Ticket place;
     private final Deque<PutLane> due = new ArrayDeque<>(0);
+
+    /** Lanes whose next result has no room. */
+    private final Set<PutLane> starved = new LinkedHashSet<>(0);
+
+    private boolean awaitsRoom;
+    private long resultBytes;
     private boolean slow;
     private boolean aside;
 
@@ -45,11 +56,23 @@ final class Sifter {
     }
 
     boolean hasWork() {
-        return aside || !due.isEmpty();
+        return aside || !due.isEmpty() || !starved.isEmpty();
+    }
+
+    boolean isStarved(PutLane lane) {
+        return starved.contains(lane);
+    }
+
+    void countResults(long moreBytes) {
+        resultBytes += moreBytes;
+        region.part.account.countRequests(moreBytes);
+        if (resultBytes == 0 && !starved.isEmpty()) {
+            wakeStarved();
+        }
     }
 
     void add(PutLane lane) {
-        if (!lane.queued) {
+        if (!lane.queued && (starved.isEmpty() || !isStarved(lane) || lane.isFirstStopped())) {
             lane.queued = true;
             due.add(lane);
             run.schedule();
@@ -85,32 +108,55 @@ final class Sifter {
             lane.fireFirst();
             return true;
         }
-        if (!lane.hasMore()) {
+        if (!lane.hasMore() || lane.isAhead()) {
             return false;
         }
-        Filters filters = requireNonNull(lane.filters);
+        Pipeline way = requireNonNull(lane.way);
+        if (way.hasTransformer() && resultBytes > 0 && !region.part.account.hasRoomToWait(true)) {
+            starve(lane);
+            return false;
+        }
         if (allowance.renew(0).covers(0) && !slow) {
             try {
-                lane.note(filters.judge(lane.unjudged(), allowance));
+                lane.note(way.judge(lane.unjudged(), allowance));
                 return true;
             } catch (Patience.RanOut _) {
                 slow = true;
             }
         }
         if (place.enter()) {
-            judgeAside(lane, filters, lane.unjudged());
+            judgeAside(lane, way, lane.unjudged());
         }
         return false;
     }
 
-    private void judgeAside(PutLane lane, Filters filters, Value item) {
+    /** Its put may have timed out, and then waits no longer. */
+    private void starve(PutLane lane) {
+        starved.add(lane);
+        lane.client.sweep.schedule();
+        if (!awaitsRoom) {
+            awaitsRoom = true;
+            region.part.account.of(Budget.Kind.REQUESTS).reserve(0, () -> {
+                awaitsRoom = false;
+                wakeStarved();
+            });
+        }
+    }
+
+    private void wakeStarved() {
+        List<PutLane> woken = List.copyOf(starved);
+        starved.clear();
+        woken.forEach(this::add);
+    }
+
+    private void judgeAside(PutLane lane, Pipeline way, Value item) {
         region.context.count(Counter.SEARCHES_ASIDE);
         Host host = region.context.host;
         aside = true;
         new Aside<Judged>(
                         patience -> {
                             long startNanos = host.nanos();
-                            return new Judged(filters.judge(item, patience), host.nanos() - startNanos);
+                            return new Judged(way.judge(item, patience), host.nanos() - startNanos);
                         },
                         judged -> conclude(lane, item, judged))
                 .start(region);

@@ -2,7 +2,7 @@ package dev.tidelock.engine.fold;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Filters;
+import dev.tidelock.automaton.Pipeline;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
@@ -10,7 +10,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
-import dev.tidelock.model.Primitive;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,32 +18,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Put ports that merge into one wire. They behave as one port with all their clients, so that is what is offered: a {@link PutLane} for
- * each client, without the puts that filters stop. A mirror keeps only the lanes in which a put waits.
+ * each client, with the results of the puts that no filter stops. A mirror keeps only the lanes in which a put waits.
  */
 final class SourceFold extends Fold {
     final Sifter sifter;
 
-    /** By the index of the port. One with no filter on its way is left out. */
-    private final Map<Integer, Filters> filters = new HashMap<>();
+    /** By the index of the port. One with no expression on its way is left out. */
+    private final Map<Integer, Pipeline> ways = new HashMap<>();
+
+    private boolean offersFailures;
 
     private final ProxyLanes<PutLane> lanes =
-            new ProxyLanes<>((client, id) -> new PutLane(this, id, client, filters.get(client.end.index)));
+            new ProxyLanes<>((client, id) -> new PutLane(this, id, client, ways.get(client.end.index)));
 
     SourceFold(End definition, Region region, int offeredIndex, List<OwnEnd> ports, Branch branch) {
         super(definition, region, offeredIndex, ports);
         this.sifter = new Sifter(this);
-        Map<Integer, @Nullable Filters> byNode = new HashMap<>();
+        Map<Integer, @Nullable Pipeline> byNode = new HashMap<>();
         for (Branch.Node node : branch.nodes()) {
-            Filters ahead = byNode.remove(node.index);
+            Pipeline ahead = byNode.remove(node.index);
             if (ahead != null) {
-                node.ends.forEach(end -> filters.put(end, ahead));
+                offersFailures |= !ahead.hasFilter();
+                node.ends.forEach(end -> ways.put(end, ahead));
             }
             for (Fragment.Atom writer : node.writers) {
-                byNode.put(
-                        writer.inputs().getFirst(),
-                        writer.primitive() instanceof Primitive.Filter(String text) ? new Filters(text, ahead) : ahead);
+                byNode.put(writer.inputs().getFirst(), Pipeline.of(writer.primitive(), ahead));
             }
         }
+    }
+
+    /** Whether a transformer that no filter follows may fail. Its put is refused only if the rest of the step could fire, so it is offered. */
+    boolean offersFailures() {
+        return offersFailures;
     }
 
     @Override
@@ -80,6 +85,6 @@ final class SourceFold extends Fold {
     @Override
     public boolean awaitsVerdict(Lane client) {
         PutLane lane = lanes.of(client);
-        return !lane.isClosing() || region.awaitsVerdict(lane);
+        return lane.isClosing() ? region.awaitsVerdict(lane) : !sifter.isStarved(lane);
     }
 }

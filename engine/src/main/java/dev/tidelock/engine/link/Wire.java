@@ -15,6 +15,9 @@ public final class Wire {
     private Wire() {}
 
     public static Messages.Item item(Value value) {
+        if (value.isWithheld()) {
+            return Messages.Item.newBuilder().setWithheld(value.fingerprint()).build();
+        }
         return Messages.Item.newBuilder()
                 .setData(value.bytes())
                 .setOpaque(value.opaque())
@@ -28,6 +31,9 @@ public final class Wire {
 
     /** What an offer holds is counted only by its sender, and a shared value once. So all offers of one share their bytes here. */
     public static Value offeredValue(Messages.Item item) {
+        if (item.getWithheld() != 0) {
+            return Value.withheld(item.getWithheld());
+        }
         Value copy = value(item);
         if (!item.getShared()) {
             return copy;

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the parent what the subtree can do: each fragment's sketch once, and after that what changes at its ends.
@@ -45,6 +46,7 @@ final class Offers {
     private final Set<Lane> cutShort = new LinkedHashSet<>(0);
 
     private final Runnable goOn = this::goOn;
+    private @Nullable Drops drops;
     private boolean linkHasRoom;
     private long offerBytes;
     private boolean complete;
@@ -272,7 +274,11 @@ final class Offers {
                 cutShort.add(lane);
                 break;
             }
-            Value item = lane.item(next++);
+            Value item = drops().toOffer(lane, next);
+            if (item == null) {
+                break;
+            }
+            next++;
             offerBytes += BYTES_PER_ENTRY + item.size();
             offer.addItems(Wire.item(item));
         }
@@ -283,6 +289,13 @@ final class Offers {
         lane.offeredMore = offer.getMore();
         lane.offered = next;
         return offer.setLimit(next);
+    }
+
+    private Drops drops() {
+        if (drops == null) {
+            drops = new Drops(region, this::report);
+        }
+        return drops;
     }
 
     /** While the parent knows of plenty, the news may wait at its own fragment, but not again at each hop. */

@@ -35,6 +35,7 @@ public enum Counter {
     FOLDED_NEEDS,
     FOLDED_DROPS,
     HELD_DROPS,
+    WITHHELD_ITEMS,
     POOLED_HOLDS,
     POOL_VERDICTS,
     SEARCHES_ASIDE,

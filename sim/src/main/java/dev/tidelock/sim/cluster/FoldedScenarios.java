@@ -22,8 +22,13 @@ final class FoldedScenarios {
             "sync(a, m) sync(b, m) filter<\"value % 2 == 0\">(m, x) filter<\"value % 3 == 0\">(m, y)",
             "transformer<\"value + 0 / (value % 4)\">(a, m) sync(m, x) sync(b, y) syncdrain(m, b)");
 
-    /** The last fails on some items. */
-    private static final List<String> FILTERS = List.of("value % 2 == 0", "value % 5 > 0", "6 / (value % 4) < 6");
+    /** Those that divide fail on some items. */
+    private static final List<String> EXPRESSIONS = List.of(
+            "filter<\"value % 2 == 0\">",
+            "filter<\"value % 5 > 0\">",
+            "filter<\"6 / (value % 4) < 6\">",
+            "transformer<\"value + 1000001\">",
+            "transformer<\"value + 2000000 + 0 / (value % 3)\">");
 
     private final SplittableRandom random;
     private final StringBuilder body = new StringBuilder();
@@ -72,9 +77,7 @@ final class FoldedScenarios {
         String node = addNode(shard);
         int branches = levels == 0 ? 0 : random.nextInt(3) + levels - 1;
         for (int branch = 0; branch < Math.min(2, branches); branch++) {
-            String channel = random.nextBoolean()
-                    ? "sync"
-                    : "filter<\"%s\">".formatted(FILTERS.get(random.nextInt(FILTERS.size())));
+            String channel = random.nextBoolean() ? "sync" : EXPRESSIONS.get(random.nextInt(EXPRESSIONS.size()));
             body.append(" %s(%s, %s)".formatted(channel, writers(shard, levels - 1), node));
         }
         if (branches == 0) {

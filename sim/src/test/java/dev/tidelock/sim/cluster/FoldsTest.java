@@ -14,27 +14,35 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trees of ports that a fragment offers as one end. */
 class FoldsTest {
     private static final String SIEVE =
             "(a, b, c, out) { filter<\"value % 5 == 0\">(a, g) filter<\"value.size() < 9\">(b, g) sync(g, out) sync(c, out) }";
     private static final String SIEVE_PLACES = "a=1 b=1 g=1 c=0 out=0";
+    private static final String MEASURE =
+            "(a, b, c, out) { transformer<\"value.size()\">(a, g) transformer<\"value.size()\">(b, t) filter<\"value > 1\">(t, g) sync(g, out) sync(c, out) }";
     private static final String SPRAY = "(in, x, y) { sync(in, g) sync(g, x) sync(g, y) }";
     private static final String SPRAY_PLACES = "in=0 g=1 x=1 y=1";
 
-    @Test
-    void theHubSpendsNoMoreOnAStepWithTenTimesTheReaders() {
-        Hub.Cost small = steadyCost(new Hub(Hub.Shape.SPRAY, 2, 10));
-        Hub.Cost large = steadyCost(new Hub(Hub.Shape.SPRAY, 2, 100));
+    @ParameterizedTest
+    @EnumSource
+    void theHubSpendsNoMoreOnAStepWithGroupsTenTimesAsLarge(Hub.Shape shape) {
+        Hub.Cost small = steadyCost(new Hub(shape, 2, 20));
+        Hub.Cost large = steadyCost(new Hub(shape, 2, 200));
 
         assertThat(large.receivedBytes()).isLessThan(small.receivedBytes() * 3 / 2);
         assertThat(large.allocatedBytes()).isLessThan(small.allocatedBytes() * 3 / 2);
     }
 
-    @Test
-    void aNewHubIsToldNoMoreAboutTenTimesTheWriters() {
-        assertThat(bytesToNewHub(300)).isLessThan(bytesToNewHub(30) * 3 / 2);
+    /** A hub keeps nothing of the groups but what it is told. */
+    @ParameterizedTest
+    @EnumSource
+    void aNewHubIsToldNoMoreAboutGroupsTenTimesAsLarge(Hub.Shape shape) {
+        assertThat(bytesToNewHub(new Hub(shape, 2, 200))).isLessThan(bytesToNewHub(new Hub(shape, 2, 20)) * 3 / 2);
     }
 
     @Test
@@ -51,6 +59,90 @@ class FoldsTest {
         assertThat(cluster.count("steps")).isEqualTo(20);
         assertThat(cluster.count("negotiated_steps")).isEqualTo(10);
         assertThat(cluster.largestFrameBytes()).isLessThan(50_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fifo<20>(b, f)", "sync(b, f) sync(g, near)"})
+    void norDoesOneFromASourceThatNoFoldHides(String way) {
+        Lockstep cluster = new Lockstep(
+                "(b, c, d, near, e, out) { %s transformer<\"[value]\">(f, t) filter<\"value[0].size() < 9\">(t, g) sync(e, near) sync(g, out) sync(c, out) sync(d, out) }"
+                        .formatted(way),
+                "b=1 f=1 t=1 g=1 near=1 e=1 c=2 d=3 out=0");
+        Service writer = cluster.open("b");
+        IntStream.range(0, 20).forEach(put -> writer.put(Loads.text(put % 2 == 0 ? 5 : 50_000 + put)));
+        cluster.run(50);
+        List<Service> readers = Stream.of("out", "near").map(cluster::open).toList();
+        cluster.run(500, () -> readers.forEach(reader -> reader.keepOpen(20)));
+
+        assertThat(writer.completions()).isEqualTo(20);
+        assertThat(readers.getFirst().taken).hasSize(10);
+        assertThat(cluster.count("withheld_items")).isEqualTo(10);
+        assertThat(cluster.largestFrameBytes()).isLessThan(50_000);
+    }
+
+    @Test
+    void onlyATransformersResultCrossesTheCut() {
+        Lockstep cluster = new Lockstep(MEASURE, SIEVE_PLACES);
+        Service writer = cluster.open("a");
+        Service reader = cluster.open("out");
+        writer.put(Value.json('"' + "x".repeat(50_000) + '"'));
+        reader.take();
+        cluster.run(50);
+
+        assertThat(reader.taken).containsExactly(Service.item(50_000));
+        assertThat(cluster.largestFrameBytes()).isLessThan(50_000);
+    }
+
+    @Test
+    void aTransformerThatFailsRefusesItsPutOnlyWhenTheRestCouldFire() {
+        Lockstep cluster = new Lockstep(MEASURE, SIEVE_PLACES);
+        Service writer = cluster.open("a");
+        Service filtered = cluster.open("b");
+        writer.put(Service.item(7));
+        filtered.put(Service.item(7));
+        cluster.run(50);
+        assertThat(writer.hears()).isEmpty();
+        assertThat(filtered.hears()).containsExactly("1 refused");
+
+        Service reader = cluster.open("out");
+        reader.take();
+        cluster.run(50);
+        assertThat(writer.hears()).containsExactly("1 refused");
+        assertThat(writer.lastRefusal).contains("value.size()");
+        assertThat(reader.taken).isEmpty();
+    }
+
+    @Test
+    void resultsThatWaitAreBoundedAndAllGetThrough() {
+        Lockstep cluster = new Lockstep(
+                "(a, c, out) { transformer<\"lists.range(100).map(i, value)\">(a, g) sync(g, out) sync(c, out) }",
+                "a=1 g=1 c=2 out=0");
+        cluster.host(1).engine.admin().limitMemory(4 << 20, 0);
+        List<Service> writers = IntStream.range(0, 40)
+                .mapToObj(writer -> cluster.open("a", "writer" + writer))
+                .toList();
+        writers.forEach(writer -> IntStream.range(0, 3).forEach(_ -> writer.put(Loads.text(2000))));
+        cluster.run(200);
+        assertThat(cluster.host(0).receivedBytes).isBetween(200_000L, 4L << 20);
+
+        Service reader = cluster.open("out");
+        cluster.run(1000, () -> reader.keepOpen(4));
+        assertThat(reader.completions()).isEqualTo(120);
+    }
+
+    @Test
+    void aTraceShowsAPutsItemBeforeItsTransformer() {
+        Lockstep cluster = new Lockstep(MEASURE, SIEVE_PLACES);
+        List<TracedStep.Use> uses = new ArrayList<>();
+        requireNonNull(cluster.host(0).engine.admin().tracers(1)).add(step -> uses.addAll(step.uses()));
+        cluster.open("a").put(Value.json("[0]"));
+        cluster.open("out").take();
+        cluster.run(50);
+
+        assertThat(uses)
+                .containsExactly(
+                        new TracedStep.Use(End.Kind.PUT, "a", Value.json("[0]")),
+                        new TracedStep.Use(End.Kind.TAKE, "out", Service.item(1)));
     }
 
     @Test
@@ -248,14 +340,13 @@ class FoldsTest {
         return cost;
     }
 
-    private static long bytesToNewHub(int writersInAGroup) {
-        Lockstep cluster = new Hub(Hub.Shape.DELTA, 2, writersInAGroup).cluster;
+    private static long bytesToNewHub(Hub hub) {
+        Lockstep cluster = hub.cluster;
+        var _ = hub.run(10);
+        cluster.run(200);
         cluster.elect(0);
-        Service reader = cluster.open("hub");
-        reader.take();
-        cluster.open("p[1][1]").put(Service.item(1));
         cluster.run(500);
-        assertThat(reader.taken).hasSize(1);
+        assertThat(cluster.host(0).receivedBytes).isPositive();
         return cluster.host(0).receivedBytes;
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Service implements Caller {
     final Session session;
     final List<Value> taken = new ArrayList<>();
+    String lastRefusal = "";
     final List<Long> steps = new ArrayList<>();
     boolean congested;
 
@@ -140,6 +141,7 @@ final class Service implements Caller {
     @Override
     public void refused(long seq, String reason) {
         settled++;
+        lastRefusal = reason;
         heard.add(seq + " refused");
     }
 

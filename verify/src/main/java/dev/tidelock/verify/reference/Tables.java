@@ -127,7 +127,7 @@ record Tables(Wiring wiring, State state, List<Request> requests) {
                                         row(ends, REQUIRES, end -> end > 0, -1)))
                         .toList();
             case Primitive.Rules automaton -> automaton(channel, automaton, ends);
-            case Primitive.Fifo _, Primitive.Keyed _, Primitive.InletCheck _ ->
+            case Primitive.Fifo _, Primitive.Keyed _, Primitive.InletCheck _, Primitive.ResultCheck _ ->
                 throw new IllegalStateException("a buffer has a table for each end");
         };
         Role role = wiring.primitive(channel) instanceof Primitive.Rules ? Role.AUTOMATON : Role.CHANNEL;

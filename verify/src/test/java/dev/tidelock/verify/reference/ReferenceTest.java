@@ -228,6 +228,7 @@ class ReferenceTest {
         assertThat(firing).isGreaterThan(450);
         assertThat(Primitive.class.getPermittedSubclasses())
                 .filteredOn(kind -> !kinds.contains(kind))
-                .containsExactlyInAnyOrder(Primitive.Keyed.class, Primitive.InletCheck.class);
+                .containsExactlyInAnyOrder(
+                        Primitive.Keyed.class, Primitive.InletCheck.class, Primitive.ResultCheck.class);
     }
 }
