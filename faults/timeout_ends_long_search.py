@@ -19,7 +19,9 @@ def case() -> Verdict:
         took = writer.put(item, 120).check().at - began
         require(took > 0.2, f"the step took only {took:.2f} s; give more --filters")
         answer = c.put("scan/in", "hasty", 1, item, timeoutMs=0)
-        return answer.outcome != "refused", f"the step takes {took:.1f} s, and a put with a timeout of 0 got {answer}"
+        while answer.outcome == "unknown" and now() < began + 60:
+            answer = c.put("scan/in", "hasty", 1, item, timeoutMs=0)
+        return answer.ok, f"the step takes {took:.1f} s, and a put with a timeout of 0 got {answer}"
 
 
 run(case)

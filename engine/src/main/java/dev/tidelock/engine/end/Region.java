@@ -10,15 +10,27 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
  * what the ends say, so that they need know nothing of either protocol.
  */
 public abstract class Region {
+    /** What the region's search for steps says of the requests that still wait. */
+    public enum Search {
+        /** Nothing yet. */
+        PENDING,
+        /** It has served others, and may go on doing so for ever. */
+        FOUND_STEPS,
+        /** It has no step for them. */
+        FOUND_NONE
+    }
+
     public final LivePart part;
     public final Context context;
     public final int id;
@@ -29,7 +41,9 @@ public abstract class Region {
     public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
     private final int firstEnd;
+    private final boolean readsItems;
     private final Chore run;
+    private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
 
     /** @param firstEnd the number of the fragment's first end within its part */
@@ -40,7 +54,13 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.run = new Chore(part.firing, this::run);
+        this.run = new Chore(part.firing, this::runAndTell);
+        this.readsItems = fragment.atoms().stream()
+                .map(Fragment.Atom::primitive)
+                .anyMatch(atom -> atom instanceof Primitive.Filter
+                        || atom instanceof Primitive.Transformer
+                        || atom instanceof Primitive.Rules
+                        || atom instanceof Primitive.InletCheck);
     }
 
     /** The end may be able to take part in a step that it could not before. */
@@ -63,6 +83,9 @@ public abstract class Region {
      */
     public abstract boolean awaitsVerdict(Lane lane);
 
+    /** In a region that is not cut, has a closing lane dismissed or served, though the search for steps does not judge it. */
+    public void askForVerdict(Lane lane) {}
+
     /** Whether that fragment is this one, or above or below it in the tree. */
     public abstract boolean reaches(int shard);
 
@@ -76,9 +99,36 @@ public abstract class Region {
         run.schedule();
     }
 
-    /** Whether it has had no time yet to see if its waiting requests can be served. */
-    public boolean isBehind() {
-        return (run.isQueued() && context.firing.isBehind()) || isSearching();
+    /** To be asked once the turn has fired. */
+    public Search search() {
+        return (run.isQueued() && context.firing.isBehind()) || isSearching() ? Search.PENDING : Search.FOUND_NONE;
+    }
+
+    public void afterNextRun(Consumer<Search> listener) {
+        if (awaitingRun.isEmpty()) {
+            awaitingRun = new ArrayList<>();
+        }
+        awaitingRun.add(listener);
+    }
+
+    private void runAndTell() {
+        long stepsBefore = part.steps;
+        run();
+        if (!awaitingRun.isEmpty()) {
+            Search unfinished = part.steps == stepsBefore ? Search.PENDING : Search.FOUND_STEPS;
+            Search search = run.isQueued() || isSearching() ? unfinished : Search.FOUND_NONE;
+            awaitingRun.forEach(listener -> listener.accept(search));
+            awaitingRun = List.of();
+        }
+    }
+
+    public boolean isCut() {
+        return !own.fragment.cuts().isEmpty();
+    }
+
+    /** Whether an item's content can decide if it has a step. */
+    public boolean readsItems() {
+        return readsItems;
     }
 
     /** Whether a request may have a partner here that is still being read. */
@@ -93,12 +143,7 @@ public abstract class Region {
 
     /** Whether it has looked for steps since its ends last changed, and saw all that they hold. */
     public boolean hasNoStep() {
-        return own.fragment.cuts().isEmpty()
-                && part.isRunning()
-                && !run.isQueued()
-                && !isSearching()
-                && !isResting()
-                && !awaitsDisk();
+        return !isCut() && part.isRunning() && !run.isQueued() && !isSearching() && !isResting() && !awaitsDisk();
     }
 
     /** Runs the work once, when an end may be able to take part in a step that it could not before. */

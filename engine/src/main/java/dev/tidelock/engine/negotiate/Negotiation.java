@@ -128,6 +128,11 @@ public final class Negotiation {
         return true;
     }
 
+    /** See {@link Region#askForVerdict}. */
+    public void askForVerdict(Lane lane) {
+        closings.add(lane);
+    }
+
     public boolean isSearching() {
         return view != null && view.finder.isSearching();
     }

@@ -339,9 +339,6 @@ public final class ClientLane extends Lane {
     }
 
     void withdrawDetached(BiPredicate<PortSession, Request> due) {
-        if (durable == null) {
-            return;
-        }
         for (Request request : waiting.of(PortSession::isDetached, 0, Long.MAX_VALUE)) {
             for (PortSession session : List.copyOf(request.sessions())) {
                 if (session.isDetached() && due.test(session, request)) {
@@ -432,7 +429,7 @@ public final class ClientLane extends Lane {
     }
 
     private void sweep() {
-        timeouts.refuseExpired();
+        timeouts.settleExpired();
         List<Runnable> due = onceReleased;
         onceReleased = new ArrayList<>(0);
         due.forEach(Runnable::run);

@@ -212,7 +212,10 @@ public final class PortSession implements Session {
 
     @Override
     public void detach() {
-        detached = lane == null ? detached : lane.port.savesRequests();
+        if (lane != null) {
+            // A forwarder gives up soon after the timeout. If that ended a long search, no repeat would get an outcome.
+            detached = lane.port.savesRequests() || (hasTicket() && lane.timeouts.isClosing(this));
+        }
         close();
     }
 

@@ -29,10 +29,11 @@ final class Request {
     @Nullable
     Value value;
 
-    /** Its timeout has passed, so it is refused as soon as it is first in its lane and not held. */
+    /** Its timeout has passed, or it is cancelled. */
     boolean expired;
 
-    long expiredNanos;
+    /** It has expired behind a request that could not be served, and is offered to no later partner. */
+    boolean shelved;
 
     Expiry expiry = Expiry.CANCELLED;
 
@@ -64,7 +65,6 @@ final class Request {
         Request copy = new Request(ownSeq, fingerprint);
         copy.sessions = sessions;
         copy.expired = expired;
-        copy.expiredNanos = expiredNanos;
         return copy;
     }
 
@@ -75,7 +75,7 @@ final class Request {
     /** The session becomes the last to have asked, and the time starts afresh. */
     void add(PortSession session) {
         expired = false;
-
+        shelved = false;
         if (sessions.contains(session)) {
             removeIf(session::equals);
         }
@@ -96,6 +96,11 @@ final class Request {
     /** Whether the last to ask, of those that still do, wants only a refusal. */
     boolean isCancelled() {
         return !cancellers.isEmpty() && cancellers.contains(sessions.getLast());
+    }
+
+    /** Whether it has timed out, and may be refused only if no step can serve it. */
+    boolean awaitsVerdict() {
+        return expired && expiry == Expiry.WAITED && !isCancelled();
     }
 
     /** The timer is cancelled when the session stops waiting, or it would keep the session and its caller alive. */

@@ -3,6 +3,7 @@ package dev.tidelock.engine.port;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chain;
@@ -10,20 +11,24 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a lane's requests whose time has passed: with a refusal where that is certain, and otherwise as unknown. In a region that is
- * cut, such a request is <i>closing</i>, and waits on until a step serves it or its port's holder dismisses it.
+ * Ends a lane's requests whose time has passed. Such a request is <i>closing</i>: it waits on until a step serves it, or until a
+ * verdict says that none can, and only then is it refused. Within one fragment the verdict is a search that finds no step. In a region
+ * that is cut or never idle, the port's holder dismisses it. Where no verdict is coming, the answer is unknown.
  */
 final class Timeouts {
-    /** How long past its timeout an operation that is held, or behind another, may wait for a definite answer. */
+    /** How long past its timeout an operation may wait for a definite answer that is not known to be coming. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** How much of that it may wait for its region to get the time to look at it. */
-    private static final long LOOK_NANOS = GRACE_NANOS / 3;
+    /** How often a lane that lacks memory looks for it again. */
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Restored takes that share their request and their timer. */
     private record Run(long timeoutNanos, Timers.Timer timer) {}
@@ -40,11 +45,22 @@ final class Timeouts {
     /** Those below this one have been dismissed. */
     private long dismissedLimit;
 
+    /** Those that have expired behind one that has not, until a search has shown whether that one can be served. */
+    private final Queue<Request> queued = new ArrayDeque<>(0);
+
+    /** It was closing already when a refusal made it the first. */
+    private long unsearchedSeq;
+
+    private boolean awaitsSearch;
+
+    /** What came of the search that was awaited, in this turn. */
+    private Region.@Nullable Search latestSearch;
+
     Timeouts(ClientLane lane, Context context) {
         this.lane = lane;
         this.context = context;
         this.sweepAgain = () -> lane.sweep.schedule();
-        this.retry = new Chore(work -> context.timers.after(LOOK_NANOS / 10, work), sweepAgain);
+        this.retry = new Chore(work -> context.timers.after(RETRY_NANOS, work), sweepAgain);
     }
 
     void start(PortSession session, Request request, long timeoutNanos) {
@@ -94,7 +110,6 @@ final class Timeouts {
         }
         if (shared) {
             takes.expired = true;
-            takes.expiredNanos = context.nowNanos;
             lane.sweep.schedule();
             giveUpRun(takes, Math.max(lane.waiting.gap(), lane.cursor), lastSeq);
             awaitRefusals(takes, lastSeq);
@@ -116,9 +131,10 @@ final class Timeouts {
             giveUp(session, request, whyUnsettled(request));
         } else if (request.sessions().contains(session)) {
             request.expiry = request.expired && expiry == Request.Expiry.WAITED ? request.expiry : expiry;
-            request.expiredNanos = request.expired ? request.expiredNanos : context.nowNanos;
-
             request.expired = true;
+            if (request.awaitsVerdict() && request.seq > closingLimit() && !lane.port.region.isCut()) {
+                queued.add(request);
+            }
             lane.sweep.schedule();
             awaitRefusal(session, request);
         }
@@ -144,7 +160,7 @@ final class Timeouts {
         Chain owner = lane.port.owner;
         return lane.isInDoubt()
                 ? lane.isHeld() && !lane.aside && owner != null && lane.port.region.reaches(owner.shard())
-                : lane.kept.hasRoomForTimeout();
+                : lane.kept.hasRoomForTimeout() && !lane.kept.isOverLimit();
     }
 
     /** Takes that wait only for their turn to be refused are not given up. */
@@ -187,20 +203,37 @@ final class Timeouts {
     /** The refusals are made at once, since a share that relies on them may be next in the frame. */
     void dismiss(long limit) {
         dismissedLimit = Math.min(limit, closingLimit());
-        refuseExpired();
+        refuseClosing(lane.port.region.search());
     }
 
-    /** Refuses the expired requests at the head of the lane, unless a step may yet serve them or there is no room to keep that. */
-    void refuseExpired() {
-        boolean behind = lane.port.region.isBehind();
+    /** Settles the expired requests as far as their verdicts go. */
+    void settleExpired() {
+        if (isFirstExpired() || !queued.isEmpty()) {
+            Region.Search search = latestSearch == null ? lane.port.region.search() : latestSearch;
+            refuseClosing(search);
+            shelveQueued(search);
+        }
+        latestSearch = null;
+    }
+
+    /** Whether the session's request is first in the lane, and waits only for its verdict. */
+    boolean isClosing(PortSession session) {
+        Request first = lane.waiting.get(lane.position());
+        return first != null && first.awaitsVerdict() && first.sessions().contains(session);
+    }
+
+    private void refuseClosing(Region.Search search) {
         while (isFirstExpired() && !lane.isInDoubt()) {
             Request first = requireNonNull(lane.waiting.get(lane.position()));
-            long overdueNanos = context.nowNanos - first.expiredNanos;
-            boolean dismissed = lane.position() < dismissedLimit;
-            if (!dismissed && awaitsVerdict(first)) {
+            if (first.shelved) {
+                first.sessions().forEach(session -> giveUp(session, first, "an earlier seq waited past its timeout"));
                 return;
             }
-            if ((behind && !dismissed && overdueNanos < LOOK_NANOS) || !lane.kept.hasRoomForTimeout()) {
+            boolean needsVerdict = first.awaitsVerdict() && lane.position() >= dismissedLimit;
+            if (needsVerdict && lane.isFree() && awaitsVerdict(search)) {
+                return;
+            }
+            if ((needsVerdict && lane.kept.isOverLimit()) || !lane.kept.hasRoomForTimeout()) {
                 retry.schedule();
                 return;
             }
@@ -211,8 +244,54 @@ final class Timeouts {
         }
     }
 
-    private boolean awaitsVerdict(Request first) {
-        return first.expiry != Request.Expiry.CANCELLED && lane.isFree() && lane.port.region.awaitsVerdict(lane);
+    /** A search sees only a lane's first request. It speaks for the others too, unless their items may go other ways. */
+    private boolean awaitsVerdict(Region.Search search) {
+        Region region = lane.port.region;
+        boolean unseen = lane.position() == unsearchedSeq && lane.port.kind().source() && region.readsItems();
+        if (region.awaitsVerdict(lane)) {
+            return true;
+        } else if (unseen || search == Region.Search.FOUND_STEPS) {
+            region.askForVerdict(lane);
+        } else if (search == Region.Search.PENDING) {
+            awaitSearch();
+        }
+        return unseen || search != Region.Search.FOUND_NONE;
+    }
+
+    /**
+     * Takes the expired requests out of the search that an earlier one keeps from their partners. They cannot be refused, since
+     * one of those may be waiting. Only a region that is not cut can tell that the earlier one has no step.
+     */
+    private void shelveQueued(Region.Search search) {
+        if (search == Region.Search.FOUND_NONE) {
+            for (Request request : queued) {
+                if (lane.waiting.get(request.seq) == request
+                        && request.awaitsVerdict()
+                        && request.seq > closingLimit()) {
+                    lane.waiting.shelve(request);
+                    lane.refresh();
+                }
+            }
+            queued.clear();
+            return;
+        }
+        while (!queued.isEmpty() && queued.element().sessions().isEmpty()) {
+            queued.remove();
+        }
+        if (!queued.isEmpty()) {
+            awaitSearch();
+        }
+    }
+
+    private void awaitSearch() {
+        if (!awaitsSearch) {
+            awaitsSearch = true;
+            lane.port.region.afterNextRun(search -> {
+                awaitsSearch = false;
+                latestSearch = search;
+                lane.sweep.schedule();
+            });
+        }
     }
 
     /** Whether a cancelled request of this seq can be {@linkplain #refuseFirst refused} without waiting, and so without room. */
@@ -229,6 +308,8 @@ final class Timeouts {
         lane.part.write(refusal);
         context.count(Counter.REFUSALS);
         lane.settled(seq, refusal, false);
+        lane.waiting.unshelveFirst();
+        unsearchedSeq = isFirstExpired() ? lane.position() : 0;
         lane.refresh();
         lane.port.changed();
     }
@@ -241,7 +322,7 @@ final class Timeouts {
                 expire(asker, lane.waiting.own(seq), Request.Expiry.WAITED);
                 if (seq < lane.waiting.gap() && !lane.part.account.hasRoomToWait(false)) {
                     long next = seq + 1;
-                    Timers.Timer timer = context.timers.after(LOOK_NANOS / 10, () -> expireRun(asker, next, lastSeq));
+                    Timers.Timer timer = context.timers.after(RETRY_NANOS, () -> expireRun(asker, next, lastSeq));
                     runs.computeIfPresent(asker, (_, run) -> new Run(run.timeoutNanos(), timer));
                     return;
                 }
@@ -263,6 +344,9 @@ final class Timeouts {
         }
         if (lane.part.isPaused()) {
             return ClientLane.BEING_CHANGED;
+        }
+        if (lane.kept.isOverLimit()) {
+            return "the client keeps too many outcomes to be served just now; say done";
         }
         return lane.kept.hasRoomForTimeout()
                 ? "an earlier seq is still waiting"

@@ -48,7 +48,7 @@ public final class Waiting {
         return gap;
     }
 
-    /** The first seq that may not be offered: it has not arrived, or is cancelled. */
+    /** The first seq that may not be offered: it has not arrived, or is cancelled or shelved. */
     long limit() {
         return limit;
     }
@@ -114,6 +114,20 @@ public final class Waiting {
         limit = Math.min(limit, seq);
     }
 
+    void shelve(Request request) {
+        request.shelved = true;
+        limit = Math.min(limit, request.seq);
+    }
+
+    /** The request before it has found no partner, so the first gets a verdict of its own. */
+    void unshelveFirst() {
+        Request first = requests.get(requests.start());
+        if (first != null && first.shelved) {
+            first.shelved = false;
+            raiseLimit();
+        }
+    }
+
     /** A session has stopped asking for the request. Returns whether that changes what may be offered. */
     boolean reviewLimit(Request request) {
         if (request.isCancelled() && request.seq < limit) {
@@ -127,7 +141,7 @@ public final class Waiting {
     private boolean raiseLimit() {
         long before = limit;
         limit = Math.max(limit, requests.start());
-        while (limit < gap && !requests.at(limit).isCancelled()) {
+        while (limit < gap && !requests.at(limit).isCancelled() && !requests.at(limit).shelved) {
             limit++;
         }
         return limit > before;

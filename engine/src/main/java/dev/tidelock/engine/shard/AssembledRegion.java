@@ -71,6 +71,11 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
+    public void askForVerdict(Lane lane) {
+        negotiation.askForVerdict(lane);
+    }
+
+    @Override
     public boolean awaitsVerdict(Lane lane) {
         return lane.end.fold == null ? negotiation.awaitsVerdict(lane) : lane.end.fold.awaitsVerdict(lane);
     }

@@ -109,11 +109,48 @@ class FairTurnsTest {
         cluster.open("out").take();
         Service writer = cluster.open("in");
         writer.session.put(1, LONG_LIST, 0);
+        cluster.run(5000);
         assertThat(writer.hears()).isEmpty();
 
         cluster.hostOf("in").runJobs();
 
         assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void evenIfItsForwarderGivesUpMeanwhile() {
+        Lockstep cluster = timed("(in, out) { " + COSTLY + "(in, out) }");
+        Service reader = cluster.open("out");
+        reader.take();
+        Service forwarder = cluster.open("in");
+        forwarder.session.identify(1);
+        forwarder.session.put(1, LONG_LIST, 0);
+        cluster.run(750);
+        forwarder.session.detach();
+        cluster.run(1000);
+
+        cluster.run(50, cluster.hostOf("in")::runJobs);
+
+        assertThat(reader.taken).containsExactly(LONG_LIST);
+    }
+
+    @Test
+    void aRequestWithoutPartnersIsRefusedThoughItsRegionIsNeverIdle() {
+        Lockstep cluster = timed("(in, out, a, b) { " + COSTLY + "(in, out) sync(a, out) syncdrain(a, b) }");
+        Service busy = cluster.open("in");
+        Service reader = cluster.open("out");
+        Service lonely = cluster.open("a");
+        Runnable traffic = () -> {
+            busy.keepOpen(50, Value.json(IntStream.range(0, 95).boxed().toList().toString()));
+            reader.keepOpen(50);
+            cluster.hostOf("in").runJobs();
+        };
+        cluster.run(20, traffic);
+
+        lonely.poll(0);
+        cluster.run(30, traffic);
+
+        assertThat(lonely.refusals()).isOne();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static dev.tidelock.sim.cluster.FairTurnsTest.COSTLY;
 import static dev.tidelock.sim.cluster.FairTurnsTest.LONG_LIST;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -99,7 +98,6 @@ class LatePartnersTest {
         assertThat(reader.longestGapMillis(startMillis)).isLessThan(6L * roundTripMillis);
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void norDoesATakeBehindItsClientsEarlierOne() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<4>(in, out) }", "in=0 out=0");
@@ -113,7 +111,32 @@ class LatePartnersTest {
         writer.put(item(2));
         cluster.run(1000);
 
-        assumeThat(reader.taken).doesNotContain(item(2));
+        assertThat(reader.hears()).containsExactly("1 completed", "2 unknown");
+    }
+
+    @Test
+    void whichIsRefusedIfThatOneSoonIs() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<4>(in, out) }", "in=0 out=0");
+        Service reader = cluster.open("out");
+        reader.session.take(1, 100 * Clock.MILLISECOND);
+        reader.session.take(2, 0);
+        reader.session.take(3, 0);
+        cluster.run(150);
+
+        assertThat(reader.hears()).containsExactly("1 refused", "2 refused", "3 refused");
+    }
+
+    @Test
+    void aPutIsNotRefusedBecauseTheOneBeforeItHasNoPartner() {
+        Lockstep cluster = new Lockstep(
+                "(in, odd, even) { filter<\"value == 1\">(in, odd) filter<\"value == 2\">(in, even) }", "");
+        cluster.open("even").take();
+        Service writer = cluster.open("in");
+        writer.session.put(1, Value.json("1"), 0);
+        writer.session.put(2, Value.json("2"), 0);
+        writer.session.put(3, Value.json("1"), 0);
+
+        assertThat(writer.hears()).containsExactly("1 refused", "2 completed", "3 refused");
     }
 
     @Test

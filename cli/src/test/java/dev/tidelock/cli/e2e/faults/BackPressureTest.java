@@ -55,7 +55,7 @@ class BackPressureTest {
         witness.deploy("hoard", PIPE.formatted("hoard"), "[{nodes: '*', site: b}]");
         String padding = "x".repeat(1_000_000);
         String put = "{\"port\":\"hoard/in\",\"client\":\"w\",\"seq\":%d,\"value\":\"%d" + padding + "\"}";
-        String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":30000,\"done\":%d}";
+        String take = "{\"port\":\"hoard/out\",\"client\":\"r\",\"seq\":%d,\"timeoutMs\":2000,\"done\":%d}";
         for (int seq = 1; seq <= megabytes; seq++) {
             assertThat(answer("put", put.formatted(seq, seq)).status()).isEqualTo(200);
             assertThat(answer("take", take.formatted(seq, 0)).status()).isEqualTo(200);
