@@ -18,6 +18,7 @@ public final class Value {
     static {
         // Every spout in the process gives this one object.
         NULL.markShared();
+NULL.firstNumberPlusOne = Character.MAX_VALUE;
     }
 
     /** This object, the header of its array, and perhaps a {@link ByteString} between them. */
@@ -46,6 +47,9 @@ public final class Value {
     private boolean shared;
 
     private boolean withheld;
+
+    /** Racy, and only a hint. */
+    private char firstNumberPlusOne;
 
     public Value(ByteString bytes, boolean opaque) {
         this(bytes, bytes.size(), opaque);
@@ -98,6 +102,14 @@ public final class Value {
         return content instanceof byte[] array ? array : bytes().toByteArray();
     }
 
+    public void copyTo(byte[] target, int offset) {
+        if (content instanceof byte[] array) {
+            System.arraycopy(array, 0, target, offset, size);
+        } else {
+            bytes().copyTo(target, offset);
+        }
+    }
+
     /** Writes its length and its bytes. */
     public void writeTo(CodedOutputStream out) throws IOException {
         if (content instanceof byte[] array) {
@@ -142,6 +154,25 @@ public final class Value {
 
     public void markShared() {
         shared = true;
+    }
+
+    /** Its number in the first record that it was written to, or -1. Another thread's record may have set it, so check it. */
+    public int firstNumber() {
+        return firstNumberPlusOne - 1;
+    }
+
+    /** Returns whether this is its first record, and it could keep the number. */
+    public boolean offerFirstNumber(int number) {
+        if (firstNumberPlusOne != 0) {
+            return false;
+        }
+        firstNumberPlusOne = (char) Math.min(number + 1, Character.MAX_VALUE);
+        return number + 1 < Character.MAX_VALUE;
+    }
+
+    /** Another object around the same bytes. */
+    public Value twin() {
+        return new Value(content instanceof byte[] array ? array : bytes(), size, opaque);
     }
 
     /** A hash of the content that is never 0. It is stored, so it must not change between releases. */

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -49,10 +50,10 @@ public final class EndStore {
         return index;
     }
 
-    /** The loose items, kept takes and cells' contents of a part's ends, once for each holder. */
-    static void forEachValue(List<EndStore> ends, Consumer<Value> work) {
+    /** The loose items, those kept takes and cells' contents of a part's ends, once for each holder. */
+    static void forEachValue(List<EndStore> ends, BiConsumer<Ledger, Consumer<Value>> takes, Consumer<Value> work) {
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(work));
-        ends.forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachValue(work)));
+        ends.forEach(end -> end.ledgers().forEach(ledger -> takes.accept(ledger, work)));
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
 
@@ -202,6 +203,23 @@ public final class EndStore {
             ledger(use.lane()).settle(use);
         } else {
             pass(use.lane(), use.step(), use.fingerprint(), use.value());
+        }
+    }
+
+    boolean settlesWhole(Effect.Run run) {
+        return kind.port() && run.count() >= Ledger.SHORTEST_RUN;
+    }
+
+    /** Applies the uses of a run's source. */
+    void give(int lane, Effect.Run run) {
+        if (settlesWhole(run)) {
+            ledger(lane).settle(run, null);
+        } else if (kind == End.Kind.POP) {
+            items.dropBefore(items.start() + run.count());
+        } else {
+            for (int place = 0; place < run.count(); place++) {
+                pass(lane, run.step(place), run.fingerprints().isEmpty() ? 0 : run.fingerprints().get(place), null);
+            }
         }
     }
 

@@ -25,33 +25,23 @@ public final class Ledger {
     /** An outcome's share of its page. */
     private static final int OUTCOME_BYTES = 24;
 
-    private static final int PAGE_OUTCOMES = 16;
+    /** A page for a shorter run would take more than its outcomes count. */
+    static final int SHORTEST_RUN = 4;
 
     /** A refusal's {@link Effect.Use} and its reason, without the characters. */
     private static final int REFUSAL_BYTES = 80;
 
-    private static final class Page {
-        /** Each outcome's step, and then its fingerprint or its index in a chunk. Null while all are 0, as those of takes that timed out are. */
-        long @Nullable [] numbers;
-
-        /** Nothing for a put, a take's {@link Value} or {@link Chunk}, {@link #TIMEOUT}, or the whole {@link Effect.Use} of another refusal. */
-        final @Nullable Object[] contents = new Object[PAGE_OUTCOMES];
-
-        /** Spares a page that is forgotten whole a look at each of its values. */
-        int keptBytes;
-
-        int heapBytes;
-        int timeouts;
-    }
-
     private final int end;
     private final int lane;
     private final String client;
-    private final Ring<Page> pages;
+    private final Ring<OutcomePage> pages;
     private final Sharing sharing;
 
     /** The page of {@link #nextSeq}, if it has been made. */
-    private @Nullable Page open;
+    private OutcomePage.@Nullable Singles open;
+
+    /** The index of the page that was looked up last. */
+    private long recent;
 
     /** Null in place of empty. They are the outcomes up to {@link #done}, and the pages hold the loose ones. */
     private @Nullable SealedOutcomes sealed;
@@ -80,7 +70,7 @@ public final class Ledger {
         this.client = client;
         this.done = done;
         this.nextSeq = done + 1;
-        this.pages = new Ring<>(nextSeq / PAGE_OUTCOMES);
+        this.pages = new Ring<>(0);
     }
 
     public int end() {
@@ -115,11 +105,11 @@ public final class Ledger {
         if (seq <= done) {
             return requireNonNull(sealed).from(seq);
         }
-        Page page = pageOf(seq);
-        int place = placeOf(seq);
-        Object content = page.contents[place];
-        long step = page.numbers == null ? 0 : page.numbers[2 * place];
-        long fingerprint = page.numbers == null ? 0 : page.numbers[2 * place + 1];
+        OutcomePage page = pageOf(seq);
+        int place = (int) (seq - page.firstSeq);
+        Object content = page.content(place);
+        long step = page.step(place);
+        long fingerprint = page.number(place);
         return switch (content) {
             case Effect.Use refusal -> refusal;
             case Chunk chunk -> new Effect.TakeSealed(end, lane, step, chunk, (int) fingerprint);
@@ -165,7 +155,7 @@ public final class Ledger {
     public List<Effect> oldestLoose(long leastBytes) {
         int count = 0;
         for (long seq = done + 1, bytes = 0; seq < nextSeq && bytes < leastBytes; seq++, count++) {
-            bytes += heapBytes(pageOf(seq).contents[placeOf(seq)]);
+            bytes += heapBytes(contentOf(seq));
         }
         return loose(count);
     }
@@ -212,7 +202,7 @@ public final class Ledger {
         describeSealed().forEach(run -> run.chunks().forEach(action));
         Chunk last = null;
         for (long seq = done + 1; seq <= lastReferringSeq; seq++) {
-            if (pageOf(seq).contents[placeOf(seq)] instanceof Chunk chunk && !chunk.equals(last)) {
+            if (contentOf(seq) instanceof Chunk chunk && !chunk.equals(last)) {
                 action.accept(chunk);
                 last = chunk;
             }
@@ -227,7 +217,16 @@ public final class Ledger {
     /** Of the loose outcomes. */
     void forEachValue(Consumer<Value> action) {
         for (long seq = done + 1; seq < nextSeq; seq++) {
-            if (pageOf(seq).contents[placeOf(seq)] instanceof Value value) {
+            if (contentOf(seq) instanceof Value value) {
+                action.accept(value);
+            }
+        }
+    }
+
+    /** Of the loose outcomes that were settled one by one. */
+    void forEachSingleValue(Consumer<Value> action) {
+        for (long seq = done + 1; seq < nextSeq; seq++) {
+            if (pageOf(seq) instanceof OutcomePage.Singles && contentOf(seq) instanceof Value value) {
                 action.accept(value);
             }
         }
@@ -302,26 +301,36 @@ public final class Ledger {
     }
 
     void settle(long step, long number, @Nullable Object content) {
-        Page page = open;
+        OutcomePage.Singles page = open;
         if (page == null) {
-            page = new Page();
+            page = new OutcomePage.Singles(nextSeq);
             pages.add(page);
-            open = page;
         }
-        int place = placeOf(nextSeq++);
-        if (place == PAGE_OUTCOMES - 1) {
+        page.add(step, number, content, sharing);
+        open = page.isFull() ? null : page;
+        count(page, content, 1);
+        advance(1);
+    }
+
+    /** Settles an operation for each step: a take of each of the items, or else the run's puts. */
+    void settle(Effect.Run run, @Nullable RunItems items) {
+        if (open != null) {
+            open.trim();
             open = null;
         }
-        if (step != 0 || number != 0) {
-            page.numbers = page.numbers == null ? new long[2 * PAGE_OUTCOMES] : page.numbers;
-            page.numbers[2 * place] = step;
-            page.numbers[2 * place + 1] = number;
+        OutcomePage page = new OutcomePage.OfRun(nextSeq, run, items);
+        pages.add(page);
+        count(page, 0, OUTCOME_BYTES * run.count(), 0);
+        if (items != null) {
+            sharing.interrupt();
+            items.hold(sharing);
+            count(page, items.bytes, items.heapBytes, 0);
         }
-        page.contents[place] = content;
-        count(page, page.contents[place], 1);
-        if (page.contents[place] instanceof Value value) {
-            sharing.added(value);
-        }
+        advance(run.count());
+    }
+
+    private void advance(int settled) {
+        nextSeq += settled;
         if (saved != null) {
             saved.settledBelow(nextSeq);
         }
@@ -339,27 +348,21 @@ public final class Ledger {
         checkState(lastSeq < nextSeq, "done %s passes the unsettled operation %s", lastSeq, nextSeq);
         sharing.interrupt();
         while (done < lastSeq) {
-            Page page = pageOf(done + 1);
-            int place = placeOf(done + 1);
-            if (done + PAGE_OUTCOMES - place <= lastSeq && sharing.savedBytes() == 0) {
+            OutcomePage page = pages.at(pages.start());
+            int from = (int) (done + 1 - page.firstSeq);
+            int to = (int) Math.min(page.count, lastSeq + 1 - page.firstSeq);
+            if (to == page.count) {
                 count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
-                done += PAGE_OUTCOMES - place;
+                pages.dropBefore(pages.start() + 1);
             } else {
-                count(page, page.contents[place], -1);
-                if (page.contents[place] instanceof Value value) {
-                    sharing.dropped(value);
+                for (int place = from; place < to; place++) {
+                    count(page, page.content(place), -1);
                 }
-                page.contents[place] = null;
-                done++;
             }
+            page.release(from, to, sharing);
+            done += to - from;
         }
-        long firstPage = (done + 1) / PAGE_OUTCOMES;
-        if (done + 1 == nextSeq) {
-            pages.restart(firstPage);
-            open = null;
-        } else {
-            pages.dropBefore(firstPage);
-        }
+        open = pages.size() == 0 ? null : open;
     }
 
     private static @Nullable Object content(Effect.Use outcome) {
@@ -369,11 +372,11 @@ public final class Ledger {
         return outcome.value() == null && TIMEOUT.equals(outcome.refusal()) ? TIMEOUT : outcome;
     }
 
-    private void count(Page page, @Nullable Object content, int sign) {
+    private void count(OutcomePage page, @Nullable Object content, int sign) {
         count(page, sign * bytes(content), sign * heapBytes(content), content instanceof String ? sign : 0);
     }
 
-    private void count(Page page, int moreBytes, int moreHeapBytes, int moreTimeouts) {
+    private void count(OutcomePage page, int moreBytes, int moreHeapBytes, int moreTimeouts) {
         page.timeouts += moreTimeouts;
         timeouts += moreTimeouts;
         page.heapBytes += moreHeapBytes;
@@ -382,12 +385,27 @@ public final class Ledger {
         keptBytes += moreBytes;
     }
 
-    private Page pageOf(long seq) {
-        return pages.at(seq / PAGE_OUTCOMES);
+    private @Nullable Object contentOf(long seq) {
+        OutcomePage page = pageOf(seq);
+        return page.content((int) (seq - page.firstSeq));
     }
 
-    private static int placeOf(long seq) {
-        return (int) (seq % PAGE_OUTCOMES);
+    private OutcomePage pageOf(long seq) {
+        OutcomePage page = pages.get(recent);
+        if (page != null && page.has(seq)) {
+            return page;
+        }
+        long low = pages.start();
+        for (long high = pages.end() - 1; low < high; ) {
+            long middle = (low + high + 1) / 2;
+            if (pages.at(middle).firstSeq <= seq) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        recent = low;
+        return pages.at(low);
     }
 
     private static int heapBytes(@Nullable Object content) {

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import dev.tidelock.model.Value;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -289,20 +290,29 @@ public final class PartStore {
         }
     }
 
-    /** Each item goes to all its sinks in a row, as {@link Sharing} expects. */
+    /** Ports get a long run whole. The other sinks get each item in a row, as {@link Sharing} expects. */
     private void applyRun(Effect.Run run) {
-        EndStore source = ends.get(run.source().end());
-        for (int place = 0; place < run.count(); place++) {
-            long fingerprint =
-                    run.fingerprints().isEmpty() ? 0 : run.fingerprints().get(place);
-            source.pass(run.source().lane(), run.step(place), fingerprint, null);
-            if (run.sinks().size() > 1) {
-                run.items().get(place).markShared();
+        Effect.Leg source = run.source();
+        if (source != null) {
+            ends.get(source.end()).give(source.lane(), run);
+        }
+        if (run.sinks().size() > 1) {
+            run.items().forEach(Value::markShared);
+        }
+        RunItems whole = null;
+        List<Effect.Leg> others = new ArrayList<>(run.sinks().size());
+        for (Effect.Leg sink : run.sinks()) {
+            if (ends.get(sink.end()).settlesWhole(run)) {
+                whole = whole == null ? new RunItems(run.items()) : whole;
+                ends.get(sink.end()).ledger(sink.lane()).settle(run, whole);
+            } else {
+                others.add(sink);
             }
-            for (int index = 0; index < run.sinks().size(); index++) {
-                Effect.Leg sink = run.sinks().get(index);
-                ends.get(sink.end())
-                        .pass(sink.lane(), run.step(place), 0, run.items().get(place));
+        }
+        for (int place = 0; place < run.count() && !others.isEmpty(); place++) {
+            for (int index = 0; index < others.size(); index++) {
+                Effect.Leg sink = others.get(index);
+                ends.get(sink.end()).pass(sink.lane(), run.step(place), 0, run.items().get(place));
             }
         }
     }

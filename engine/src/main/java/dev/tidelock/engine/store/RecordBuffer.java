@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import dev.tidelock.model.Value;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,7 +18,7 @@ final class RecordBuffer {
     private static final int USUAL_BYTES = 8 << 20;
 
     /** Bytes that belong before the field at {@code offset}. */
-    private record Deferred(int offset, ByteString bytes) {}
+    private record Deferred(int offset, Value bytes) {}
 
     private static final class Fields extends ByteArrayOutputStream {
         void copy(int from, int to, byte[] target, int at) {
@@ -32,7 +33,7 @@ final class RecordBuffer {
 
     private final Fields fields = new Fields();
 
-    /** For all but what goes through {@link #writeBytes}. */
+    /** For all but what goes through {@link #write}. */
     final CodedOutputStream out = CodedOutputStream.newInstance(fields);
 
     private final List<Deferred> deferred = new ArrayList<>();
@@ -46,8 +47,12 @@ final class RecordBuffer {
     }
 
     void writeBytes(ByteString bytes) throws IOException {
+        write(new Value(bytes, true));
+    }
+
+    void write(Value bytes) throws IOException {
         if (bytes.size() < LEAST_DEFERRED_BYTES) {
-            out.writeBytesNoTag(bytes);
+            bytes.writeTo(out);
         } else {
             out.writeUInt32NoTag(bytes.size());
             deferred.add(new Deferred(out.getTotalBytesWritten() - start, bytes));

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordWriter {
     private final RecordBuffer bytes = new RecordBuffer();
     private final CodedOutputStream out = bytes.out;
-    private IdentityHashMap<Value, Integer> values = new IdentityHashMap<>();
-    private int valuesWritten;
+    private ValueTable values = new ValueTable(false);
     private boolean series;
     private long lastStep;
     private @Nullable Chunk lastChunk;
@@ -26,6 +25,7 @@ public final class RecordWriter {
     static RecordWriter forSeries() {
         RecordWriter writer = new RecordWriter();
         writer.series = true;
+writer.values = new ValueTable(true);
         return writer;
     }
 
@@ -50,6 +50,11 @@ public final class RecordWriter {
         }
     }
 
+    /** Those of the record so far. */
+    ValueTable values() {
+        return values;
+    }
+
     /** Returns the record, and begins the next. */
     public ByteString finish() {
         return UnsafeByteOperations.unsafeWrap(finish(0));
@@ -58,9 +63,8 @@ public final class RecordWriter {
     /** As {@link #finish()}, with so many free bytes before the record. */
     public byte[] finish(int headroom) {
         byte[] record = bytes.finish(headroom);
-        if (!series && !values.isEmpty()) {
-            valuesWritten = 0;
-            values = new IdentityHashMap<>(values.size());
+        if (!series) {
+values = new ValueTable(false);
         }
         lastStep = 0;
         lastChunk = null;
@@ -323,14 +327,13 @@ public final class RecordWriter {
             number(Format.NO_VALUE);
             return;
         }
-        Integer earlier = series && !value.isShared() ? null : values.putIfAbsent(value, valuesWritten);
-        if (earlier != null) {
+        int earlier = values.add(value);
+if (earlier != ValueTable.NEW) {
             value.markShared();
             number(Format.FIRST_EARLIER_VALUE + (long) earlier);
         } else {
-            valuesWritten++;
             number(value.opaque() ? Format.NEW_OPAQUE : Format.NEW_JSON);
-            bytes.writeBytes(value.bytes());
+            bytes.write(value);
         }
     }
 

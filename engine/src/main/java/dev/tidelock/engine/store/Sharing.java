@@ -15,18 +15,35 @@ public final class Sharing {
 
     private @Nullable Value latest;
     private long savedBytes;
+    private long savedInRuns;
 
     public long savedBytes() {
-        return savedBytes;
+        return savedBytes + savedInRuns;
+    }
+
+    /** {@link RunItems} count their holders themselves. */
+    void saveInRuns(long moreBytes) {
+        savedInRuns += moreBytes;
+    }
+
+    /** If not, {@link #dropped} need not be called after an {@link #interrupt}. */
+    boolean followsValues() {
+        return savedBytes != 0;
     }
 
     /** Finds what the ends share now, and follows their changes from here on. */
     public void count(List<EndStore> ends) {
         IdentityHashMap<Value, Integer> found = new IdentityHashMap<>();
         savedBytes = 0;
-        EndStore.forEachValue(ends, value -> find(found, value));
+        EndStore.forEachValue(ends, Ledger::forEachSingleValue, value -> find(found, value));
         found.values().removeIf(holders -> holders == 0);
         further = found;
+    }
+
+    /** Whether its next holder would be none of those that are counted for it, and so must not be {@link #dropped}. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCountedForOthers(Value value) {
+        return further != null && savedBytes != 0 && value != latest && value.isShared() && further.containsKey(value);
     }
 
     /** A step gives a value to all its sinks in a row, so only a repeat of the latest one is looked for. */

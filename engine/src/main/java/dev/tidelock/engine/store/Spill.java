@@ -64,7 +64,7 @@ public final class Spill {
         };
         for (PartStore part : store.parts()) {
             if ((part.stage() == Stage.DISCARDED) == ended) {
-                EndStore.forEachValue(part.ends(), once);
+                EndStore.forEachValue(part.ends(), Ledger::forEachValue, once);
                 part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
