@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.model.Value;
+import java.util.List;
 
 /**
  * One connection of one client to one port. A client may have several at once. An open session is a sign of its client,
@@ -24,6 +25,20 @@ public interface Session {
     void put(long seq, Value value, long timeoutNanos);
 
     void take(long seq, long timeoutNanos);
+
+    /** The same as a {@link #put} of each value, numbered from {@code firstSeq}. */
+    default void putAll(long firstSeq, List<Value> values, long timeoutNanos) {
+        for (int index = 0; index < values.size(); index++) {
+            put(firstSeq + index, values.get(index), timeoutNanos);
+        }
+    }
+
+    /** The same as so many of {@link #take}, numbered from {@code firstSeq}. */
+    default void takeAll(long firstSeq, int count, long timeoutNanos) {
+        for (int index = 0; index < count; index++) {
+            take(firstSeq + index, timeoutNanos);
+        }
+    }
 
     /**
      * The operation that was just asked for was first sent so long ago, so it gets back its place among those that wait.

@@ -18,7 +18,7 @@ public final class Value {
     static {
         // Every spout in the process gives this one object.
         NULL.markShared();
-NULL.firstNumberPlusOne = Character.MAX_VALUE;
+        NULL.firstNumberPlusOne = Character.MAX_VALUE;
     }
 
     /** This object, the header of its array, and perhaps a {@link ByteString} between them. */

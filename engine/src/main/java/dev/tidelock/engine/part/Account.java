@@ -51,6 +51,11 @@ public final class Account {
         return requests.allows(next ? 0 : requests.bytes);
     }
 
+    /** Requests of so many bytes surely {@linkplain #hasRoomToWait have room}. */
+    public long roomToWait() {
+        return requests.roomBytes(requests.bytes);
+    }
+
     public void countRequests(long moreBytes) {
         requests.add(moreBytes);
     }

@@ -5,7 +5,9 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.store.Ledger;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a client's request is answered from its ledger, rejected, or left to wait in its lane. */
@@ -41,6 +43,34 @@ final class Admission {
         } else {
             lane.admit(session, seq, value, timeoutNanos);
         }
+    }
+
+    /** Whether these are all new, and {@link #request} would surely let each of them wait. */
+    static boolean admitsPuts(ClientLane lane, long firstSeq, List<Value> values) {
+        long bytes = 0;
+        int largest = 0;
+        for (Value value : values) {
+            bytes += value.size();
+            largest = Math.max(largest, value.size());
+        }
+        return lane.end.kind() == End.Kind.PUT
+                && largest <= Limits.VALUE_BYTES
+                && lane.part.waitingBytes + bytes <= Limits.WAITING_BYTES
+                && admitsAll(lane, firstSeq, values.size(), bytes + (long) Waiting.REQUEST_BYTES * values.size());
+    }
+
+    /** The same for takes without a timeout. */
+    static boolean admitsTakes(ClientLane lane, long firstSeq, int count) {
+        return lane.end.kind() == End.Kind.TAKE && admitsAll(lane, firstSeq, count, 0);
+    }
+
+    private static boolean admitsAll(ClientLane lane, long firstSeq, int count, long bytes) {
+        long lastSeq = firstSeq + count - 1;
+        return count > 0
+                && firstSeq >= lane.ledger.nextSeq()
+                && lane.waiting.mayAppend(firstSeq)
+                && lastSeq - lane.ledger.done() <= Limits.OPERATIONS_PER_CLIENT
+                && bytes + lane.waiting.mostSlotBytes(lastSeq) < lane.part.account.roomToWait();
     }
 
     /** Each lane has room for its next request unless that is a large put, so a take or a small put can always bring relief. */

@@ -191,16 +191,29 @@ public final class ClientLane extends Lane {
             waiting.cancel(session, seq);
         }
         session.noteWaiting(seq);
-        refresh();
-        part.noteActivity();
-        if (value != null && port.onPut != null && part.isRunning()) {
-            port.onPut.run();
-        }
+        noteArrival(value != null);
         if (timeoutNanos != Session.NO_TIMEOUT) {
             timeouts.start(session, waiting.own(seq), Math.max(0, timeoutNanos));
         }
         if (durable != null) {
             durable.asked(seq, timeoutNanos);
+        }
+    }
+
+    /** The same for a range without a timeout, which are takes if {@code values} is null. */
+    void admitAll(PortSession session, long firstSeq, int count, @Nullable List<Value> values) {
+        timeouts.beforeAsking(firstSeq);
+        waiting.append(session, count, values);
+        session.noteWaiting(firstSeq);
+        session.noteWaiting(firstSeq + count - 1);
+        noteArrival(values != null);
+    }
+
+    private void noteArrival(boolean ofPut) {
+        refresh();
+        part.noteActivity();
+        if (ofPut && port.onPut != null && part.isRunning()) {
+            port.onPut.run();
         }
     }
 

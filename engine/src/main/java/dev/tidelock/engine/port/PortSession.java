@@ -141,6 +141,24 @@ public final class PortSession implements Session {
     }
 
     @Override
+    public void putAll(long firstSeq, List<Value> values, long timeoutNanos) {
+        if (lane != null && !catchingUp && timeoutNanos == NO_TIMEOUT && Admission.admitsPuts(lane, firstSeq, values)) {
+            lane.admitAll(this, firstSeq, values.size(), values);
+        } else {
+            Session.super.putAll(firstSeq, values, timeoutNanos);
+        }
+    }
+
+    @Override
+    public void takeAll(long firstSeq, int count, long timeoutNanos) {
+        if (lane != null && !catchingUp && timeoutNanos == NO_TIMEOUT && Admission.admitsTakes(lane, firstSeq, count)) {
+            lane.admitAll(this, firstSeq, count, null);
+        } else {
+            Session.super.takeAll(firstSeq, count, timeoutNanos);
+        }
+    }
+
+    @Override
     public void waited(long seq, long waitedNanos) {
         if (lane != null) {
             lane.restorePlace(seq, Math.min(waitedNanos, LONGEST_TIMEOUT_NANOS));

@@ -50,6 +50,13 @@ final class Request {
         this.fingerprint = fingerprint;
     }
 
+    static Request put(long seq, Value value, PortSession session) {
+        Request request = new Request(seq, value.fingerprint());
+        request.value = value;
+        request.sessions = session.alone;
+        return request;
+    }
+
     /** A take that stands for many, and so never changes, except that all of them expire together. */
     static Request shared(List<PortSession> sessions) {
         Request request = new Request(ANY_SEQ, 0);
@@ -149,7 +156,9 @@ final class Request {
     }
 
     void clear() {
-        timeouts.forEach(timeout -> timeout.timer().cancel());
+        for (int index = 0; index < timeouts.size(); index++) {
+            timeouts.get(index).timer().cancel();
+        }
         timeouts = List.of();
         sessions = List.of();
         cancellers = List.of();

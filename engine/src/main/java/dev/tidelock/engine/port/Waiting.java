@@ -22,7 +22,7 @@ public final class Waiting {
     private static final int SAVED_PUT_BYTES = 320;
 
     /** A request that is not shared, with its timer and its run in the ledger, and without its value. */
-    private static final int REQUEST_BYTES = 256;
+    static final int REQUEST_BYTES = 256;
 
     private static final int SLOT_BYTES = 4;
     private static final int FREE_SLOTS = 64;
@@ -108,6 +108,37 @@ public final class Waiting {
         closeGap();
     }
 
+    /** Whether requests from this seq on would follow all the known ones with no gap, and need not be saved. */
+    boolean mayAppend(long seq) {
+        return !saved && seq == gap && seq == requests.end();
+    }
+
+    /** The most that the places of all requests up to that seq can take. */
+    long mostSlotBytes(long lastSeq) {
+        return 2L * SLOT_BYTES * (lastSeq + 1 - requests.start());
+    }
+
+    /** As {@link #add} for each of the next so many seqs, which are takes if {@code values} is null. */
+    void append(PortSession session, int more, @Nullable List<Value> values) {
+        if (values == null) {
+            for (int left = more; left > 0; left--) {
+                requests.add(session.plainTake);
+            }
+        } else {
+            long bytes = 0;
+            for (Value value : values) {
+                requests.add(Request.put(requests.end(), value, session));
+                bytes += value.size();
+            }
+            part.waitingBytes += bytes;
+            part.account.countRequests(bytes + (long) REQUEST_BYTES * more);
+        }
+        count += more;
+        limit += limit == gap ? more : 0;
+        gap += more;
+        weighSlots();
+    }
+
     /** The session, which has just asked, wants only a refusal. */
     void cancel(PortSession session, long seq) {
         own(seq).cancel(session);
@@ -172,12 +203,12 @@ public final class Waiting {
 
     /** The first operations have been settled, whether or not their requests are known. */
     void settledThrough(long lastSeq) {
+        long freedBytes = 0;
         for (long seq = requests.start(); seq <= lastSeq; seq++) {
             Request request = requests.get(seq);
-            if (request != null) {
-                release(request);
-            }
+            freedBytes += request == null ? 0 : release(request);
         }
+        part.account.countRequests(-freedBytes);
         requests.dropBefore(lastSeq + 1);
         weighSlots();
         closeGap();
@@ -185,7 +216,7 @@ public final class Waiting {
 
     /** Forgets a request that is not settled, which leaves a gap. */
     void drop(long seq) {
-        release(requests.at(seq));
+        part.account.countRequests(-release(requests.at(seq)));
         requests.set(seq, null);
         gap = Math.min(gap, seq);
         limit = Math.min(limit, seq);
@@ -207,15 +238,16 @@ public final class Waiting {
         }
     }
 
-    private void release(Request request) {
+    /** Returns the bytes to give back to the account. */
+    private long release(Request request) {
         count--;
-        if (!request.isShared()) {
-            if (request.value != null) {
-                weigh(request.value, -1);
-            }
-            request.clear();
-            part.account.countRequests(-REQUEST_BYTES);
+        if (request.isShared()) {
+            return 0;
         }
+        Value value = request.value;
+        request.clear();
+        part.waitingBytes -= value == null ? 0 : value.size();
+        return REQUEST_BYTES + (value == null ? 0 : weight(value));
     }
 
     /** A few slots are part of every lane. More are given back when nothing waits. */
@@ -232,10 +264,11 @@ public final class Waiting {
 
     private void weigh(Value value, int sign) {
         part.waitingBytes += (long) sign * value.size();
-        part.account.countRequests((long) sign * value.size());
-        if (saved) {
-            part.account.countRequests((long) sign * SAVED_PUT_BYTES);
-        }
+        part.account.countRequests(sign * weight(value));
+    }
+
+    private long weight(Value value) {
+        return (long) value.size() + (saved ? SAVED_PUT_BYTES : 0);
     }
 
     /** An inherited put counts as arrived only once it is repeated, since its value is not known until then. */

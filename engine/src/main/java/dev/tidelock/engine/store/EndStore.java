@@ -1,6 +1,5 @@
 package dev.tidelock.engine.store;
 
-import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -218,7 +218,11 @@ public final class EndStore {
             items.dropBefore(items.start() + run.count());
         } else {
             for (int place = 0; place < run.count(); place++) {
-                pass(lane, run.step(place), run.fingerprints().isEmpty() ? 0 : run.fingerprints().get(place), null);
+                pass(
+                        lane,
+                        run.step(place),
+                        run.fingerprints().isEmpty() ? 0 : run.fingerprints().get(place),
+                        null);
             }
         }
     }

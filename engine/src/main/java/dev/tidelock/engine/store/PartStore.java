@@ -1,6 +1,5 @@
 package dev.tidelock.engine.store;
 
-import dev.tidelock.model.Value;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -13,6 +12,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -312,7 +312,8 @@ public final class PartStore {
         for (int place = 0; place < run.count() && !others.isEmpty(); place++) {
             for (int index = 0; index < others.size(); index++) {
                 Effect.Leg sink = others.get(index);
-                ends.get(sink.end()).pass(sink.lane(), run.step(place), 0, run.items().get(place));
+                ends.get(sink.end())
+                        .pass(sink.lane(), run.step(place), 0, run.items().get(place));
             }
         }
     }

@@ -1,8 +1,8 @@
 package dev.tidelock.engine.store;
 
-import dev.tidelock.model.Value;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import dev.tidelock.model.Value;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -7,7 +7,6 @@ import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ public final class RecordWriter {
     static RecordWriter forSeries() {
         RecordWriter writer = new RecordWriter();
         writer.series = true;
-writer.values = new ValueTable(true);
+        writer.values = new ValueTable(true);
         return writer;
     }
 
@@ -64,7 +63,7 @@ writer.values = new ValueTable(true);
     public byte[] finish(int headroom) {
         byte[] record = bytes.finish(headroom);
         if (!series) {
-values = new ValueTable(false);
+            values = new ValueTable(false);
         }
         lastStep = 0;
         lastChunk = null;
@@ -328,7 +327,7 @@ values = new ValueTable(false);
             return;
         }
         int earlier = values.add(value);
-if (earlier != ValueTable.NEW) {
+        if (earlier != ValueTable.NEW) {
             value.markShared();
             number(Format.FIRST_EARLIER_VALUE + (long) earlier);
         } else {

@@ -1,10 +1,10 @@
 package dev.tidelock.engine.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the values that a {@link RecordWriter} writes, so that it writes each object once. A value that is in no earlier record carries
@@ -17,6 +17,7 @@ final class ValueTable {
 
     /** By their numbers, with null for the {@link #others}. */
     private final List<@Nullable Value> written = new ArrayList<>();
+
     private final IdentityHashMap<Value, Integer> others = new IdentityHashMap<>(0);
     private int count;
 

@@ -13,12 +13,12 @@ public final class WrittenRecord {
     private static final int TAG_BYTES = 1;
 
     private final byte[] array;
-private final ValueTable values;
+    private final ValueTable values;
     private final List<Effect> effects;
 
     /** Finishes the record that the writer has made of these effects. */
     public WrittenRecord(RecordWriter writer, List<Effect> effects) {
-this.values = writer.values();
+        this.values = writer.values();
         this.array = writer.finish(TAG_BYTES);
         this.effects = effects;
     }
@@ -38,10 +38,10 @@ this.values = writer.values();
      * counts on that for every copy that may lead. So a shared value of an earlier record is wrapped afresh, around the same bytes.
      */
     public void replay(Consumer<Effect> out) {
-if (values.areAllNew()) {
-effects.forEach(out);
-return;
-}
+        if (values.areAllNew()) {
+            effects.forEach(out);
+            return;
+        }
         IdentityHashMap<Value, Value> fresh = new IdentityHashMap<>(0);
         for (Effect effect : effects) {
             if (effect instanceof Effect.Use use
@@ -64,9 +64,9 @@ return;
     }
 
     private Value wrap(Value value, IdentityHashMap<Value, Value> fresh) {
-if (!values.mayBeInEarlierRecord(value)) {
-return value;
-}
+        if (!values.mayBeInEarlierRecord(value)) {
+            return value;
+        }
         Value wrapped = fresh.get(value);
         if (wrapped == null) {
             wrapped = value.twin();

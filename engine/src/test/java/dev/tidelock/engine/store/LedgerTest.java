@@ -1,19 +1,17 @@
 package dev.tidelock.engine.store;
 
-import java.lang.ref.WeakReference;
-import com.google.common.primitives.ImmutableLongArray;
-import com.google.common.collect.Sets;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -50,8 +48,12 @@ class LedgerTest {
     void runsKeepWhatTheirStepsWouldAndCountEachItemOnce() {
         Random random = new Random(2);
         Sharing sharing = new Sharing();
-        List<Ledger> whole = Stream.generate(() -> new Ledger(3, 5, "client", 0, sharing)).limit(4).toList();
-        List<Ledger> singly = Stream.generate(() -> new Ledger(3, 5, "client", 0, new Sharing())).limit(4).toList();
+        List<Ledger> whole = Stream.generate(() -> new Ledger(3, 5, "client", 0, sharing))
+                .limit(4)
+                .toList();
+        List<Ledger> singly = Stream.generate(() -> new Ledger(3, 5, "client", 0, new Sharing()))
+                .limit(4)
+                .toList();
         for (int turn = 0; turn < 500; turn++) {
             Effect.Run run = run(random, 4 + random.nextInt(20));
             RunItems items = new RunItems(run.items());
@@ -59,7 +61,11 @@ class LedgerTest {
                 boolean puts = index == 0;
                 whole.get(index).settle(run, puts ? null : items);
                 for (int place = 0; place < run.count(); place++) {
-                    singly.get(index).settle(run.step(place), puts ? run.fingerprints().get(place) : 0, puts ? null : run.items().get(place));
+                    singly.get(index)
+                            .settle(
+                                    run.step(place),
+                                    puts ? run.fingerprints().get(place) : 0,
+                                    puts ? null : run.items().get(place));
                 }
             }
             Set<Value> seen = Sets.newIdentityHashSet();
@@ -67,7 +73,9 @@ class LedgerTest {
             for (int index = 0; index < whole.size(); index++) {
                 Ledger ledger = whole.get(index);
                 Ledger expected = singly.get(index);
-                List<Effect.Use> more = Stream.generate(() -> anyOutcome(random)).limit(random.nextInt(3)).toList();
+                List<Effect.Use> more = Stream.generate(() -> anyOutcome(random))
+                        .limit(random.nextInt(3))
+                        .toList();
                 long through = ledger.nextSeq() - 1 - (random.nextBoolean() ? 0 : random.nextInt(200));
                 for (Ledger each : List.of(ledger, expected)) {
                     more.forEach(each::settle);
@@ -101,8 +109,15 @@ class LedgerTest {
     }
 
     private static Effect.Run run(Random random, int count) {
-        List<Value> items = random.ints(count).mapToObj(number -> Value.json("" + number)).toList();
-        return new Effect.Run(random.nextLong(), count, new Effect.Leg(3, 5), List.of(), ImmutableLongArray.copyOf(random.longs(count)), items);
+        List<Value> items =
+                random.ints(count).mapToObj(number -> Value.json("" + number)).toList();
+        return new Effect.Run(
+                random.nextLong(),
+                count,
+                new Effect.Leg(3, 5),
+                List.of(),
+                ImmutableLongArray.copyOf(random.longs(count)),
+                items);
     }
 
     private static Effect.Use anyOutcome(Random random) {

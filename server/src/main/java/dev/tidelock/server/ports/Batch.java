@@ -13,6 +13,7 @@ import dev.tidelock.model.JsonScanner;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -144,19 +145,13 @@ public final class Batch {
         int next = 0;
         for (Puts run : request.getPutsList()) {
             long timeoutNanos = timeoutNanos(run.getCancelled(), run.hasTimeoutMs(), run.getTimeoutMs());
-            for (int i = 0; i < run.getValuesCount(); i++) {
-                Value value = values[next++];
-                if (value != null) {
-                    session.put(run.getFirstSeq() + i, value, timeoutNanos);
-                }
-            }
+            putAccepted(session, run, next, timeoutNanos);
+            next += run.getValuesCount();
             tellWait(session, run.getFirstSeq(), run.getWaitedMs());
         }
         for (Takes run : request.getTakesList()) {
             long timeoutNanos = timeoutNanos(run.getCancelled(), run.hasTimeoutMs(), run.getTimeoutMs());
-            for (int i = 0; i < run.getCount(); i++) {
-                session.take(run.getFirstSeq() + i, timeoutNanos);
-            }
+            session.takeAll(run.getFirstSeq(), run.getCount(), timeoutNanos);
             tellWait(session, run.getFirstSeq(), run.getWaitedMs());
         }
         if (request.getCancel()) {
@@ -170,6 +165,20 @@ public final class Batch {
         }
         if (request.getLeave()) {
             session.unpin();
+        }
+    }
+
+    /** Passes on each stretch of the run between rejected values. */
+    private void putAccepted(Session session, Puts run, int start, long timeoutNanos) {
+        int end = start + run.getValuesCount();
+        for (int from = start, to = start; from < end; from = ++to) {
+            while (to < end && values[to] != null) {
+                to++;
+            }
+            session.putAll(
+                    run.getFirstSeq() + from - start,
+                    Arrays.asList(Arrays.copyOfRange(values, from, to)),
+                    timeoutNanos);
         }
     }
 

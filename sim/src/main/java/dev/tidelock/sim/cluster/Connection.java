@@ -97,9 +97,9 @@ final class Connection implements Caller {
             afterNextRecord(world.vigil.arrived(this, client.port.name(), call, timeoutNanos));
             open.done(done);
             if (item == null) {
-                open.take(seq, timeoutNanos);
+                open.takeAll(seq, 1, timeoutNanos);
             } else {
-                open.put(seq, item, timeoutNanos);
+                open.putAll(seq, List.of(item), timeoutNanos);
             }
             open.waited(seq, client.random.nextLong(Client.THINK_NANOS));
             if (conflicting) {

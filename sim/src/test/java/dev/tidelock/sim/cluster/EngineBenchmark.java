@@ -113,7 +113,7 @@ final class EngineBenchmark {
             // A server hashes them before they reach the engine.
             items.forEach(Value::fingerprint);
             Peer writer = writers.get(random.nextInt(writers.size()));
-            measure(Phase.REQUESTS, () -> items.forEach(writer::put));
+            measure(Phase.REQUESTS, () -> writer.put(items));
             tick();
         }
         while (writers.stream().anyMatch(writer -> writer.completed < writer.sent)) {
@@ -185,8 +185,9 @@ final class EngineBenchmark {
             session = engine.open(World.NAME, port, "client", false, this);
         }
 
-        void put(Value item) {
-            session.put(++sent, item, Session.NO_TIMEOUT);
+        void put(List<Value> items) {
+            session.putAll(sent + 1, items, Session.NO_TIMEOUT);
+            sent += items.size();
         }
 
         void keepUp() {
@@ -194,8 +195,9 @@ final class EngineBenchmark {
                 done = completed;
                 session.done(done);
             }
-            while (operation == Operation.TAKE && sent - completed < OPEN_TAKES) {
-                session.take(++sent, Session.NO_TIMEOUT);
+            if (operation == Operation.TAKE && sent - completed < OPEN_TAKES) {
+                session.takeAll(sent + 1, (int) (completed + OPEN_TAKES - sent), Session.NO_TIMEOUT);
+                sent = completed + OPEN_TAKES;
             }
         }
 

@@ -11,6 +11,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +77,7 @@ class RunsTest {
         }
         List<String> heard = new ArrayList<>();
         for (int tick = 0; tick < 100; tick++) {
-            peers.stream().filter(_ -> random.nextInt(3) == 0).forEach(peer -> send(peer, random));
+            peers.stream().filter(_ -> random.nextInt(3) == 0).forEach(peer -> send(peer, random, traced));
             cluster.run(1);
             heard.add(peers.stream()
                     .map(peer -> peer.service().completions())
@@ -94,18 +95,21 @@ class RunsTest {
         return new Played(heard, cluster.count("steps_in_runs"));
     }
 
-    private static void send(Peer peer, SplittableRandom random) {
+    private static void send(Peer peer, SplittableRandom random, boolean singly) {
         if (random.nextInt(12) == 0) {
             peer.service().session.done(peer.service().completions());
         }
-        for (int left = random.nextInt(30); left > 0; left--) {
-            if (peer.operation() == Operation.TAKE) {
-                peer.service().take();
-            } else {
-                peer.service()
-                        .put(Value.json("{\"n\":%d,\"id\":%d,\"pad\":\"%s\"}"
-                                .formatted(random.nextInt(10), random.nextInt(), "x".repeat(random.nextInt(600)))));
-            }
+        List<Value> items = Stream.generate(() -> Value.json("{\"n\":%d,\"id\":%d,\"pad\":\"%s\"}"
+                        .formatted(random.nextInt(10), random.nextInt(), "x".repeat(random.nextInt(600)))))
+                .limit(random.nextInt(30))
+                .toList();
+        Service service = peer.service();
+        if (singly) {
+            items.forEach(peer.operation() == Operation.PUT ? service::put : _ -> service.take());
+        } else if (peer.operation() == Operation.PUT) {
+            service.putAll(items);
+        } else {
+            service.takeAll(items.size());
         }
     }
 }

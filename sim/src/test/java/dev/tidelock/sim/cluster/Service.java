@@ -53,6 +53,16 @@ final class Service implements Caller {
         session.take(++sent, Session.NO_TIMEOUT);
     }
 
+    void putAll(List<Value> items) {
+        session.putAll(sent + 1, items, Session.NO_TIMEOUT);
+        sent += items.size();
+    }
+
+    void takeAll(int count) {
+        session.takeAll(sent + 1, count, Session.NO_TIMEOUT);
+        sent += count;
+    }
+
     void keepOpen(int window) {
         keepOpen(window, item(0));
     }
