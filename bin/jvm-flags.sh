@@ -6,6 +6,7 @@ common=(
   --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED
   -Xlog:disable '-Xlog:all=error,cds*=off,aot*=off:stderr' -Dio.netty.leakDetection.level=disabled
   -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 -Duser.language=en -Duser.country=US "-Dtidelock.home=${root:?}"
+  "-Djava.library.path=${lib:?}/META-INF/native"
 )
 quick=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
 

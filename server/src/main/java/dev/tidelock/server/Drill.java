@@ -95,7 +95,8 @@ final class Drill {
                         new Relief(mockUp, metrics),
                         new Audience(),
                         admin,
-                        metrics)) {
+                        metrics,
+                        () -> false)) {
             try {
                 String host = address.getAddress().getHostAddress();
                 practise(

@@ -123,7 +123,8 @@ public final class TidelockServer implements AutoCloseable {
                             relief,
                             member.audience(),
                             admin,
-                            metrics)));
+                            metrics,
+                            () -> health.get().ready())));
             listeners.register(listen(
                     config.http(),
                     () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));

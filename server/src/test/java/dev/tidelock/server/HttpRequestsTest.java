@@ -104,6 +104,21 @@ class HttpRequestsTest {
     }
 
     @Test
+    void aWrongMethodIsToldTheRightOnes() throws IOException {
+        assertThat(http.converse("DELETE /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+                        .lines())
+                .contains("HTTP/1.1 405 Method Not Allowed", "allow: GET, POST");
+    }
+
+    @Test
+    void aTargetMayBeAWholeUrl() throws IOException {
+        assertThat(http.converse(
+                        "GET http://localhost/healthz?a=b HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
+                .startsWith("HTTP/1.1 200 OK")
+                .contains("\"healthy\"");
+    }
+
+    @Test
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
         String waits = Http.rawPost("put", PUT.formatted("1, 'timeoutMs': 0"));
         String health = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";

@@ -12,7 +12,6 @@ import dev.tidelock.model.End;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +23,20 @@ public final class Gauges {
     private static final double NANOS_PER_SECOND = 1e9;
     /** An engine that is not sampled for so long has no gauges, since its old figures would pass for new ones. */
     private static final Duration SAMPLE_LIFE = Duration.ofSeconds(10);
+
+    private static final Map<String, String> ENGINE_HELP = Map.of(
+            "steps", "Steps that were decided here",
+            "negotiated_steps", "Those of the steps that needed the votes of other shards",
+            "runs", "Runs of like steps that were logged as one",
+            "steps_in_runs", "Steps in those runs, which cost less than single ones",
+            "refusals", "Puts and takes that were refused here",
+            "rounds", "Batches of steps that were put to other shards' votes",
+            "short_prefixes", "Rounds of which a shard could do only the first steps",
+            "aborted_rounds", "Rounds in which no step fired; they cost time and lose nothing",
+            "searches_aside", "Searches for a step that were too long for one turn");
+
+    private static final String RARE_PATH_HELP =
+            "Times that engines here took this path of their protocol; only for debugging";
 
     private record Sample(long term, Map<String, Long> counters, List<PartReport> parts, Deadline expiry) {}
 
@@ -84,10 +97,9 @@ public final class Gauges {
                 counter("frames_dropped", "Frames that found no leader or no room", tally.framesDropped.sum()),
                 new Reading(
                         "catalog_version", "The catalog as known here", false, Map.of(), (double) catalog.version())));
-        new TreeMap<>(engineTotals).forEach((name, count) -> {
-            String words = name.replaceAll("([a-z])([A-Z])", "$1 $2").toLowerCase(Locale.ROOT);
-            all.add(counter(words.replaceAll("[^a-z0-9]", "_"), "Engines here: " + words.replace('_', ' '), count));
-        });
+        new TreeMap<>(engineTotals)
+                .forEach(
+                        (name, count) -> all.add(counter(name, ENGINE_HELP.getOrDefault(name, RARE_PATH_HELP), count)));
         // Sampling stands still while the disk hangs, and the copies then take no part.
         boolean stale = reportsExpiry.passed();
         reports.forEach(report -> addShard(all, stale ? report.stalled() : report));

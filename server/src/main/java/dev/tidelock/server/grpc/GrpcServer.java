@@ -1,5 +1,6 @@
 package dev.tidelock.server.grpc;
 
+import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.memory.MemoryPlan;
@@ -17,6 +18,7 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ServerChannel;
@@ -26,11 +28,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code Ports} and {@code Admin}. Calls run on the network threads, and never block them. */
+/** Serves {@code Ports}, {@code Admin}, health checks and reflection. Calls run on the network threads, and never block them. */
 public final class GrpcServer implements Closeable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -67,7 +70,8 @@ public final class GrpcServer implements Closeable {
             Relief relief,
             Audience audience,
             AdminApi admin,
-            Metrics metrics)
+            Metrics metrics,
+            BooleanSupplier ready)
             throws IOException {
         var session = PortsGrpc.getSessionMethod();
         MemoryPlan plan = MemoryPlan.OF_PROCESS;
@@ -119,8 +123,11 @@ public final class GrpcServer implements Closeable {
                 .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .addService(portsService)
-                .addService(adminService.definition());
+                .addService(Reflection.withSchema(portsService, PortsGrpc.getServiceDescriptor()))
+                .addService(Reflection.withSchema(adminService.definition(), AdminGrpc.getServiceDescriptor()))
+                .addService(
+                        Reflection.withSchema(new HealthService(ready).definition(), HealthGrpc.getServiceDescriptor()))
+                .addService(Reflection.service(adminService));
         buffers.install(builder);
         if (credentials != null) {
             builder.sslContext(GrpcSslContexts.configure(credentials.tls()).build());

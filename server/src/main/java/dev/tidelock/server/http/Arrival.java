@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One request as it arrives. Once it is turned down it can be answered at once, and the rest of its body is dropped. */
@@ -42,7 +43,8 @@ final class Arrival {
             endpoint = routes.find(head);
             requireAtMost(HttpUtil.getContentLength(head, 0L));
         } catch (RuntimeException e) {
-            endpoint = turnDown(e);
+            ApiException cause = ApiException.from(e);
+            endpoint = turnDown(cause, cause.failure() == Failure.WRONG_METHOD ? routes.methodsFor(head) : List.of());
         }
     }
 
@@ -114,10 +116,14 @@ final class Arrival {
         return Failure.TOO_MANY.because("this server holds too many requests; send it again later");
     }
 
-    private Endpoint turnDown(RuntimeException cause) {
+    private Endpoint turnDown(ApiException cause) {
+        return turnDown(cause, List.of());
+    }
+
+    private Endpoint turnDown(ApiException cause, List<String> allowedMethods) {
         complete = true;
         release();
-        return Endpoint.answering(Reply.error(ApiException.from(cause)));
+        return Endpoint.answering(Reply.error(cause).allowing(allowedMethods));
     }
 
     private void requireWellFormed(HttpObject part) {

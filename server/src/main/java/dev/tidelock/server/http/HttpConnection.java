@@ -170,6 +170,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.toByteArray()))
                 : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
         describe(response, reply.contentType());
+        if (!reply.allowed().isEmpty()) {
+            response.headers().set(HttpHeaderNames.ALLOW, String.join(", ", reply.allowed()));
+        }
         HttpUtil.setContentLength(response, body.size());
         Arrival answered = arrivals.remove();
         answered.release();

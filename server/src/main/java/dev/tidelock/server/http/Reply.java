@@ -6,13 +6,18 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.Json;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.security.Pass;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** What a route answers. */
 sealed interface Reply {
-    /** A response whose body is known. */
-    record Whole(int status, String contentType, ByteString body) implements Reply {}
+    /** A response whose body is known. {@code allowed} lists a path's methods, if the request had another. */
+    record Whole(int status, String contentType, ByteString body, List<String> allowed) implements Reply {
+        Whole allowing(List<String> methods) {
+            return new Whole(status, contentType, body, methods);
+        }
+    }
 
     /** A response that lasts as long as the connection, with one step a line. */
     record Steps(Trace request, Pass pass) implements Reply {}
@@ -22,11 +27,11 @@ sealed interface Reply {
     }
 
     static Whole json(int status, ByteString body) {
-        return new Whole(status, "application/json", body.concat(ByteString.copyFromUtf8("\n")));
+        return new Whole(status, "application/json", body.concat(ByteString.copyFromUtf8("\n")), List.of());
     }
 
     static Whole bytes(String contentType, byte[] body) {
-        return new Whole(200, contentType, UnsafeByteOperations.unsafeWrap(body));
+        return new Whole(200, contentType, UnsafeByteOperations.unsafeWrap(body), List.of());
     }
 
     static Whole error(ApiException e) {

@@ -16,17 +16,23 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Picks what answers a request from its headers, so that one that will be turned down is never held in memory. */
 public final class Routes {
     private static final Set<HttpMethod> READ = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Set<HttpMethod> POST = Set.of(HttpMethod.POST);
+
+    /** A request's target may be a whole URL, as a proxy gets it. */
+    private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private final Map<String, Route> routes = new HashMap<>();
     private final Gatekeeper gatekeeper;
@@ -93,7 +99,7 @@ public final class Routes {
         if (guard != null) {
             guard.check(request);
         }
-        String path = new QueryStringDecoder(request.uri()).rawPath();
+        String path = pathOf(request);
         Route route = routes.get(path);
         if (route == null) {
             throw Failure.NOT_FOUND.because(
@@ -104,6 +110,18 @@ public final class Routes {
                     path + " takes " + (route.methods().contains(HttpMethod.POST) ? "POST" : "GET"));
         }
         return route.endpoint().apply(request);
+    }
+
+    /** The methods of a path that exists. */
+    List<String> methodsFor(HttpRequest request) {
+        return Objects.requireNonNull(routes.get(pathOf(request))).methods().stream()
+                .map(HttpMethod::name)
+                .sorted()
+                .toList();
+    }
+
+    private static String pathOf(HttpRequest request) {
+        return new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/")).rawPath();
     }
 
     private void open(String path, Supplier<Reply> reply) {

@@ -1,0 +1,68 @@
+# Prometheus rules for a cluster whose servers are all scraped under the job `tidelock`.
+groups:
+  - name: tidelock
+    rules:
+      - alert: TidelockServerDown
+        expr: up{job="tidelock"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. `tidelock status` shows which shards lack a copy."
+      - alert: TidelockServerNotReady
+        expr: tidelock_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready, so stop no other server. Its /readyz says why."
+      - alert: TidelockShardHasNoLeader
+        expr: max by (shard) (tidelock_shard_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The connectors of shard {{ $labels.shard }} wait. `tidelock status` says what for."
+      - alert: TidelockCopyLags
+        expr: tidelock_lagging_copies > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A copy of shard {{ $labels.shard }} is behind, so one more failure may stop the shard."
+      - alert: TidelockChunksLost
+        expr: tidelock_lost_chunks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "No copy of shard {{ $labels.shard }} can read part of a backlog. `tidelock status` names it."
+      - alert: TidelockEngineFailed
+        expr: increase(tidelock_engine_failures_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An engine on {{ $labels.instance }} stopped at a bug. The server's log has the cause."
+      - alert: TidelockDiskFillsUp
+        expr: predict_linear(tidelock_disk_free_bytes[30m], 4 * 3600) < tidelock_disk_reserve_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "At this pace, the disk of {{ $labels.instance }} holds writers back within four hours."
+      - alert: TidelockBacklogIsOld
+        expr: max by (connector, buffer) (tidelock_backlog_age_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An item in {{ $labels.connector }}/{{ $labels.buffer }} has waited for over 15 minutes."
+      - alert: TidelockBacklogHoldsWritersBack
+        expr: max by (connector, buffer, limit) (tidelock_backlog_limit) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.connector }}/{{ $labels.buffer }} has met a limit ({{ $labels.limit }}), and its writers wait."
+      - alert: TidelockDeadLetters
+        expr: sum by (connector) (tidelock_dead_letters) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.connector }} has dead letters. `tidelock dead list` gives their causes."
+      - alert: TidelockPortIsFull
+        expr: sum by (connector) (tidelock_full_ports) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A port of {{ $labels.connector }} turns new clients away. `tidelock status` names it."
