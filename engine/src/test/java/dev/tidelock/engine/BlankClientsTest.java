@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Clients that open a port and settle nothing. The connector is one lossy channel from "in" to "out". */
+/** Clients that open a port and settle nothing, or only what a worker does. The connector is one lossy channel from "in" to "out". */
 class BlankClientsTest {
     private static final Duration MOMENT = Duration.ofMillis(50);
     private static final Duration LONG = Duration.ofSeconds(2);
@@ -78,6 +78,38 @@ class BlankClientsTest {
             run(LONG);
             engine.admin().freeze(1, false, () -> {});
         });
+    }
+
+    @Test
+    void aWorkerThatIsGoneIsErasedUnlessItHoldsAnotherItemThanAJob() {
+        pass("{\"ticket\":\"1-0123456789abcdef-500\",\"attempt\":1,\"job\":7}", "tmp-ephemeral-worker");
+        pass("{\"ticket\":\"to Hull\",\"job\":7}", "tmp-ephemeral-mistaken");
+        run(Duration.ofSeconds(15));
+        failOver();
+        run(Duration.ofSeconds(9));
+        assertThat(clients()).hasSize(4);
+
+        run(LONG);
+
+        assertThat(clients()).containsExactly("tmp-ephemeral-mistaken");
+    }
+
+    @Test
+    void workersThatAreGoneMakeRoomAtOnce() {
+        for (int worker = 0; worker < Limits.CLIENTS_PER_PORT; worker++) {
+            open("out", "tmp-ephemeral-" + worker).close();
+        }
+
+        pass("7", "newcomer");
+
+        assertThat(taken).containsExactly(Value.json("7"));
+    }
+
+    private void pass(String json, String client) {
+        open("out", client).take(1, Session.NO_TIMEOUT);
+        run(MOMENT);
+        open("in", client).put(1, Value.json(json), Session.NO_TIMEOUT);
+        run(MOMENT);
     }
 
     private void assertFirstTakeOutlives(Runnable interruption) {

@@ -1,0 +1,37 @@
+"""from_postgres.py PORT: puts each row of the table `outbox` exactly once. PGHOST and its kin name the database."""
+
+import sys
+import time
+
+import psycopg
+import tidelock
+
+# Ids have gaps and commit out of order, so each row gets a seq of its own. That is saved before the row is put.
+NUMBER = """
+    WITH fresh AS (SELECT id, row_number() OVER (ORDER BY id) AS n FROM outbox WHERE seq IS NULL ORDER BY id LIMIT 100)
+    UPDATE outbox SET seq = %s + n FROM fresh WHERE outbox.id = fresh.id"""
+
+port = sys.argv[1]
+database = psycopg.connect(autocommit=True)
+database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
+# It sets no timeout and never closes, since either would have a put refused.
+writer = tidelock.connect().writer(port, "postgres")
+outcomes: list[tidelock.Outcome] = [*writer.kept_outcomes()]
+
+while True:
+    with database.transaction():
+        [(last,)] = database.execute("SELECT seq FROM bridge WHERE port = %s FOR UPDATE", [port])
+        last += database.execute(NUMBER, [last]).rowcount
+        database.execute("UPDATE bridge SET seq = %s WHERE port = %s", [last, port])
+        due = list(database.execute("SELECT item::text FROM outbox WHERE seq >= %s ORDER BY seq", [writer.next_seq]))
+        if writer.next_seq + len(due) != last + 1:
+            sys.exit(f"the outbox and {port} are out of step: another bridge has taken over, or one side was restored")
+        for outcome in outcomes:
+            if isinstance(outcome, tidelock.Refused):
+                database.execute("UPDATE outbox SET refused = %s WHERE seq = %s", [outcome.reason, outcome.seq])
+        settled = [outcome.seq for outcome in outcomes]
+        database.execute("DELETE FROM outbox WHERE seq = ANY(%s) AND refused IS NULL", [settled])
+    puts = [writer.submit(tidelock.Payload.json(item)) for (item,) in due]
+    outcomes = [put.result() for put in puts]
+    if not due:
+        time.sleep(0.1)

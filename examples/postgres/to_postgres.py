@@ -1,0 +1,22 @@
+"""to_postgres.py PORT: inserts each item in the table `inbox` exactly once. PGHOST and its kin name the database."""
+
+import sys
+
+import psycopg
+import tidelock
+
+port = sys.argv[1]
+
+with psycopg.connect(autocommit=True) as database, tidelock.connect() as cluster:
+    database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
+    [(saved,)] = database.execute("SELECT seq FROM bridge WHERE port = %s", [port])
+    reader = cluster.reader(port, "postgres")
+    if saved >= reader.next_seq_at_open:
+        sys.exit(f"the database is ahead of {port}, as after a restore: compare them, and correct bridge.seq")
+    for taken in reader:
+        # An item that was saved but not acknowledged comes again, with the same seq.
+        with database.transaction():
+            advance = "UPDATE bridge SET seq = %(seq)s WHERE port = %(port)s AND seq < %(seq)s"
+            if database.execute(advance, {"seq": taken.seq, "port": port}).rowcount:
+                database.execute("INSERT INTO inbox (item) VALUES (%s)", [taken.item.text()])
+        reader.acknowledge(taken.seq)
