@@ -16,6 +16,7 @@
     <module>net</module>
     <module>replication</module>
     <module>client</module>
+    <module>client-shaded</module>
     <module>cluster</module>
     <module>server</module>
     <module>verify</module>

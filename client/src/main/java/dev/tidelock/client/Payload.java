@@ -20,6 +20,10 @@ public record Payload(ByteString bytes, boolean opaque) {
         return new Payload(ByteString.copyFrom(bytes), true);
     }
 
+    public byte[] toByteArray() {
+        return bytes.toByteArray();
+    }
+
     public String text() {
         return bytes.toStringUtf8();
     }

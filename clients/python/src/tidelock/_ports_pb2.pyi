@@ -1,0 +1,212 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Completed(_message.Message):
+    __slots__ = ["first_seq", "negotiated", "opaque", "steps", "values"]
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    NEGOTIATED_FIELD_NUMBER: _ClassVar[int]
+    OPAQUE_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    first_seq: int
+    negotiated: bool
+    opaque: bool
+    steps: _containers.RepeatedScalarFieldContainer[int]
+    values: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, first_seq: _Optional[int] = ..., steps: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ..., opaque: bool = ..., negotiated: bool = ...) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ["code", "generation", "message"]
+    class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    BAD_REQUEST: Error.Code
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    CODE_UNSPECIFIED: Error.Code
+    CONFLICT: Error.Code
+    FORBIDDEN: Error.Code
+    FORGOTTEN: Error.Code
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    GONE: Error.Code
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    NO_SUCH_PORT: Error.Code
+    OTHER_CLUSTER: Error.Code
+    SUPERSEDED: Error.Code
+    TOO_LARGE: Error.Code
+    TOO_MANY: Error.Code
+    UNAUTHENTICATED: Error.Code
+    WRONG_DIRECTION: Error.Code
+    code: Error.Code
+    generation: int
+    message: str
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ...) -> None: ...
+
+class Feed(_message.Message):
+    __slots__ = ["first_seq", "most_bytes_per_second", "position", "server", "shard"]
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    MOST_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    SERVER_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    first_seq: int
+    most_bytes_per_second: int
+    position: int
+    server: str
+    shard: int
+    def __init__(self, server: _Optional[str] = ..., shard: _Optional[int] = ..., position: _Optional[int] = ..., first_seq: _Optional[int] = ..., most_bytes_per_second: _Optional[int] = ...) -> None: ...
+
+class NotCompleted(_message.Message):
+    __slots__ = ["refused", "rejected", "seq", "unknown"]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    REJECTED_FIELD_NUMBER: _ClassVar[int]
+    SEQ_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    refused: str
+    rejected: Error
+    seq: int
+    unknown: str
+    def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class Open(_message.Message):
+    __slots__ = ["accepts_feeds", "client", "cluster", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume"]
+    ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    FEED_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWS_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
+    LOST_LEADER_FIELD_NUMBER: _ClassVar[int]
+    NEAR_FIELD_NUMBER: _ClassVar[int]
+    PORT_FIELD_NUMBER: _ClassVar[int]
+    PROTOCOL_FIELD_NUMBER: _ClassVar[int]
+    RECONNECTS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    accepts_feeds: bool
+    client: str
+    cluster: str
+    feed: Feed
+    follows: int
+    generation: int
+    is_put_port: bool
+    lost_leader: str
+    near: str
+    port: str
+    protocol: int
+    reconnects: bool
+    resume: bool
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+
+class Opened(_message.Message):
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "next_seq"]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    DONE_FIELD_NUMBER: _ClassVar[int]
+    FALLBACKS_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    IS_PUT_PORT_FIELD_NUMBER: _ClassVar[int]
+    NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
+    cluster: str
+    done: int
+    fallbacks: _containers.RepeatedScalarFieldContainer[str]
+    generation: int
+    is_put_port: bool
+    next_seq: int
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+
+class Puts(_message.Message):
+    __slots__ = ["cancelled", "first_seq", "opaque", "timeout_ms", "values", "waited_ms"]
+    CANCELLED_FIELD_NUMBER: _ClassVar[int]
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    OPAQUE_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    WAITED_MS_FIELD_NUMBER: _ClassVar[int]
+    cancelled: bool
+    first_seq: int
+    opaque: bool
+    timeout_ms: int
+    values: _containers.RepeatedScalarFieldContainer[bytes]
+    waited_ms: int
+    def __init__(self, first_seq: _Optional[int] = ..., values: _Optional[_Iterable[bytes]] = ..., opaque: bool = ..., timeout_ms: _Optional[int] = ..., waited_ms: _Optional[int] = ..., cancelled: bool = ...) -> None: ...
+
+class Recall(_message.Message):
+    __slots__ = ["count", "first_seq"]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    count: int
+    first_seq: int
+    def __init__(self, first_seq: _Optional[int] = ..., count: _Optional[int] = ...) -> None: ...
+
+class Redirect(_message.Message):
+    __slots__ = ["fallbacks", "leader"]
+    FALLBACKS_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    fallbacks: _containers.RepeatedScalarFieldContainer[str]
+    leader: str
+    def __init__(self, leader: _Optional[str] = ..., fallbacks: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ["cancel", "done", "feed_lost", "forget", "leave", "open", "ping", "puts", "recall", "received", "takes"]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    DONE_FIELD_NUMBER: _ClassVar[int]
+    FEED_LOST_FIELD_NUMBER: _ClassVar[int]
+    FORGET_FIELD_NUMBER: _ClassVar[int]
+    LEAVE_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    PING_FIELD_NUMBER: _ClassVar[int]
+    PUTS_FIELD_NUMBER: _ClassVar[int]
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    RECEIVED_FIELD_NUMBER: _ClassVar[int]
+    TAKES_FIELD_NUMBER: _ClassVar[int]
+    cancel: bool
+    done: int
+    feed_lost: bool
+    forget: bool
+    leave: bool
+    open: Open
+    ping: bool
+    puts: _containers.RepeatedCompositeFieldContainer[Puts]
+    recall: Recall
+    received: int
+    takes: _containers.RepeatedCompositeFieldContainer[Takes]
+    def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ...) -> None: ...
+
+class Response(_message.Message):
+    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "redirect", "request_gap_ms"]
+    COMPLETED_FIELD_NUMBER: _ClassVar[int]
+    DONE_SAVED_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    FEED_FIELD_NUMBER: _ClassVar[int]
+    NEXT_LEADER_FIELD_NUMBER: _ClassVar[int]
+    NOT_COMPLETED_FIELD_NUMBER: _ClassVar[int]
+    OPENED_FIELD_NUMBER: _ClassVar[int]
+    REDIRECT_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_GAP_MS_FIELD_NUMBER: _ClassVar[int]
+    completed: _containers.RepeatedCompositeFieldContainer[Completed]
+    done_saved: int
+    error: Error
+    feed: Feed
+    next_leader: str
+    not_completed: _containers.RepeatedCompositeFieldContainer[NotCompleted]
+    opened: Opened
+    redirect: Redirect
+    request_gap_ms: int
+    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ...) -> None: ...
+
+class Takes(_message.Message):
+    __slots__ = ["cancelled", "count", "first_seq", "timeout_ms", "waited_ms"]
+    CANCELLED_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    WAITED_MS_FIELD_NUMBER: _ClassVar[int]
+    cancelled: bool
+    count: int
+    first_seq: int
+    timeout_ms: int
+    waited_ms: int
+    def __init__(self, first_seq: _Optional[int] = ..., count: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., waited_ms: _Optional[int] = ..., cancelled: bool = ...) -> None: ...
