@@ -53,6 +53,9 @@ public interface Automaton {
      */
     void accept();
 
+    /** Whether {@link #repeatsWith} can hold for any item. */
+    boolean mayRepeat();
+
     /**
      * Whether the step that {@link #next} has just found would be found again, with that item in place of its own, if its ends stayed
      * ready and no other end changed. If so, its first use is its only source, and its other uses are sinks that get the item unchanged.

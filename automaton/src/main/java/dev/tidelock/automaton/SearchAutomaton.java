@@ -113,6 +113,11 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
+    public boolean mayRepeat() {
+        return unrivalled != null;
+    }
+
+    @Override
     public boolean repeatsWith(Value item) {
         return cache != null && unrivalled != null && Arrays.equals(unrivalled, cache.endsReached(unrivalled[0], item));
     }

@@ -455,11 +455,16 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
-    public void applied(Lane used, Effect.Run run, long itemBytes) {
+    public void applied(Hold use, Effect.Run run, long itemBytes, boolean durable) {
         weigh();
-        super.applied(used, run, itemBytes);
+        super.applied(use, run, itemBytes, durable);
         needMet();
         tellOtherEnd(run.count());
+    }
+
+    @Override
+    public boolean takesRuns() {
+        return coupling == null;
     }
 
     /** A step here may enable a rival at a twin in the same region. An item of a chunk is logged as a reference. */

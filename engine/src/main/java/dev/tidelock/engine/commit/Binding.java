@@ -96,7 +96,7 @@ final class Binding {
 
     /** The holds as a copy has them, but with no items, and with the number of each one's need in place of its step. */
     ByteString encode(RoundId round, List<Hold> holds) {
-        List<Effect.SavedHold> told = new ArrayList<>(holds.size());
+        List<Effect.Held> told = new ArrayList<>(holds.size());
         int need = 0;
         for (Hold hold : holds) {
             Effect.Use use = hold.effect(hold.end().index);
@@ -109,8 +109,8 @@ final class Binding {
     }
 
     /** @param committed the coordinator's holds on that fragment's ends, in the steps that have committed */
-    static List<Effect.SavedHold> decode(ByteString encoded, List<Hold> committed) {
-        List<Effect.SavedHold> copy = new ArrayList<>();
+    static List<Effect.Held> decode(ByteString encoded, List<Hold> committed) {
+        List<Effect.Held> copy = new ArrayList<>();
         RecordReader.read(encoded, effect -> {
             for (Effect.SavedHold told : ((Effect.PrepareCopy) effect).holds()) {
                 if (told.step() < committed.size()) {

@@ -2,11 +2,13 @@ package dev.tidelock.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
@@ -30,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Phase 2 at the highest fragment that a run involves. It sends each fragment its share, gathers their votes, and logs
+ * Phase 2 at the highest fragment that a round involves. It sends each fragment its share, gathers their votes, and logs
  * the shortest prefix together with its own effects. Until then it has logged nothing, so it may always give up.
  */
 public final class Coordinator {
@@ -108,6 +110,11 @@ public final class Coordinator {
                 && (!region.coordinatesOthers() || region.part.rounds.hasRoom(goOn));
     }
 
+    /** Steps with items of so many bytes would all find room in that round. An item counts for own ends, and again for others'. */
+    public long bytesLeft(Round round) {
+        return Longs.min(round.bytesLeft(), BYTES_IN_FLIGHT - bytesInFlight, region.part.rounds.roomBytes() / 2);
+    }
+
     /** Whether a step at this end must wait for one that is under way, although that does not hold it. */
     public boolean owesFirstPlaceAt(LiveEnd end) {
         return precedence.isOwedAt(end);
@@ -129,7 +136,7 @@ public final class Coordinator {
         }
         if (round == null
                 || !round.hasRoom(onCredit)
-                || round.holds.size() >= HOLDS_IN_A_ROUND
+                || round.singleHolds >= HOLDS_IN_A_ROUND
                 || round.id.number() < latestHolder) {
             round = open();
             openRounds.put(involved, round);
@@ -162,6 +169,7 @@ public final class Coordinator {
         return looks.wantsOptions();
     }
 
+    /** The holds are those of one step, or of one run. */
     public void addStep(Round round, List<Hold> holds) {
         bytesInFlight -= round.bytes;
         long heldBefore = round.heldBytes();
@@ -182,9 +190,10 @@ public final class Coordinator {
         looks.stepAdded(round, mayRelyOnAbsence, hasOptions);
         bytesInFlight += round.bytes;
         region.part.rounds.add(round.heldBytes() - heldBefore);
-        round.steps++;
-        stepsInFlight++;
-        holdsInFlight += holds.size();
+        int steps = holds.getFirst().steps();
+        round.steps += steps;
+        stepsInFlight += steps;
+        holdsInFlight += steps * holds.size();
     }
 
     void vote(RoundId id, int participant, Messages.Notice vote) {
@@ -361,7 +370,7 @@ public final class Coordinator {
             stopWaitingFor(round, piece);
         }
         stepsInFlight -= round.steps;
-        holdsInFlight -= round.holds.size();
+        holdsInFlight -= round.singleHolds;
         region.part.rounds.add(-round.heldBytes());
         bytesInFlight -= round.bytes;
         releaseRoom(round);
@@ -373,7 +382,7 @@ public final class Coordinator {
         decisions.announce(
                 round.id,
                 round.prefix,
-                round.shares.keySet().stream().map(piece -> piece.route).toList());
+                round.shares.stream().map(piece -> piece.route).toList());
         if (round.prefix > 0) {
             earlyVotes.saveCopies(round, round.holds.subList(0, round.committedHolds));
         }
@@ -389,18 +398,49 @@ public final class Coordinator {
     private void commitSteps(List<Round> rounds) {
         long nowTicket = context.ticket();
         Queue<Round> queue = new PriorityQueue<>(rounds.size(), BY_NEXT_STEP);
-        rounds.stream().filter(round -> !round.nextStep().isEmpty()).forEach(queue::add);
+        rounds.stream().filter(Round::hasNextStep).forEach(queue::add);
         for (Round round = queue.poll(); round != null; round = queue.poll()) {
             List<Hold> step = round.nextStep();
-            if (commitStep(round, step, round.places.noted ? round.instant.latestTicket() : nowTicket)) {
+            if (step.getFirst().isRun()) {
+                commitOrSplit(round, step, nowTicket);
+            } else if (commitStep(round, step, round.places.noted ? round.instant.latestTicket() : nowTicket)) {
                 round.committedHolds += step.size();
             } else {
                 round.prefix = step.getFirst().step();
             }
-            if (!round.nextStep().isEmpty()) {
+            if (round.hasNextStep()) {
                 queue.add(round);
             }
         }
+    }
+
+    private void commitOrSplit(Round round, List<Hold> run, long instantTicket) {
+        if (!region.part.tracers.isEmpty() || !round.canCommitWhole(run)) {
+            context.count(Counter.SPLIT_DECISIONS);
+            Round.split(run);
+            return;
+        }
+        List<Hold> uses = new ArrayList<>(run);
+        long[] usedTickets = new long[run.size()];
+        for (int place = 0; place < run.size(); place++) {
+            Hold hold = run.get(place);
+            if (hold.role() == Hold.Role.ROOM) {
+                usedTickets[place] = Math.max(hold.end().history.usedTicket, instantTicket);
+                uses.set(place, requireNonNull(round.useFor(hold)).forRun(hold.run()));
+                Runs.advance(uses.get(place));
+            }
+        }
+        round.farTakes.skip(run);
+        Runs.commit(region, uses);
+        for (int place = 0; place < run.size(); place++) {
+            Hold hold = run.get(place);
+            if (hold.role() == Hold.Role.ROOM) {
+                hold.end().history.usedTicket = usedTickets[place];
+            } else {
+                hold.end().release(hold, true);
+            }
+        }
+        round.committedHolds += run.size();
     }
 
     private boolean commitStep(Round round, List<Hold> holds, long instantTicket) {
@@ -441,7 +481,7 @@ public final class Coordinator {
 
     /** A fragment acknowledges every copy of a decision, but its holds must be let go only once. */
     private static void releaseFallen(Round round, Piece piece) {
-        if (round.shares.remove(piece) == null && !piece.isOwn()) {
+        if (!round.shares.remove(piece) && !piece.isOwn()) {
             return;
         }
         round.holds.stream()
@@ -504,8 +544,7 @@ public final class Coordinator {
         }
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.askedNanos;
-            if (!round.expectedRoom.isEmpty()
-                    && ageNanos > ROOM_WAIT_NANOS + VoteTiming.usualNanos(round.shares.keySet())) {
+            if (!round.expectedRoom.isEmpty() && ageNanos > ROOM_WAIT_NANOS + VoteTiming.usualNanos(round.shares)) {
                 round.expectedRoom.clear();
                 reconsider();
             }
@@ -528,7 +567,7 @@ public final class Coordinator {
         for (Round round : List.copyOf(fallen.values())) {
             if (hasOutlastedAll(round)) {
                 fallen.remove(round.id.number());
-                List.copyOf(round.shares.keySet()).forEach(piece -> releaseFallen(round, piece));
+                List.copyOf(round.shares).forEach(piece -> releaseFallen(round, piece));
             }
         }
         if (!undecided.isEmpty() || !fallen.isEmpty()) {
@@ -546,8 +585,7 @@ public final class Coordinator {
 
     private boolean hasOutlastedAll(Round round) {
         return region.own.votes.isHopeless(round.askedNanos, context.nowNanos)
-                && round.shares.keySet().stream()
-                        .allMatch(piece -> piece.votes.isHopeless(round.askedNanos, context.nowNanos));
+                && round.shares.stream().allMatch(piece -> piece.votes.isHopeless(round.askedNanos, context.nowNanos));
     }
 
     private static void stopWaitingFor(Round round, Piece piece) {

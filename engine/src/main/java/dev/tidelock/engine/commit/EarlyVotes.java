@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.RoundId;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -44,21 +44,12 @@ final class EarlyVotes {
     /** To be called after the round's commit is written, so that both are in one record. */
     void saveCopies(Round round, List<Hold> committed) {
         for (Piece piece : round.earlyParticipants.keySet()) {
+            List<Hold> planned =
+                    committed.stream().filter(hold -> hold.end().piece == piece).toList();
             ByteString binding = round.bindings.get(piece);
-            if (binding != null) {
-                List<Hold> planned = committed.stream()
-                        .filter(hold -> hold.end().piece == piece)
-                        .toList();
-                region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), Binding.decode(binding, planned)));
-                continue;
-            }
-            List<Effect.SavedHold> holds = new ArrayList<>();
-            for (Hold hold : committed) {
-                if (hold.end().piece == piece) {
-                    holds.add(new Effect.SavedHold(hold.step(), hold.index(), false, hold.effect(hold.end().index)));
-                }
-            }
-            region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), holds));
+            List<Effect.Held> copy =
+                    binding == null ? Runs.saved(planned) : Binding.decode(binding, Runs.singles(planned));
+            region.part.write(new Effect.PrepareCopy(round.id, piece.shard(), copy));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.proto.Messages;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -29,8 +30,9 @@ final class FarTakes {
 
     private final Map<Piece, Share> shares = new HashMap<>(0);
 
-    /** @param holds a participant's, which are in the order of its needs */
-    static Messages.Look describe(Messages.Look look, List<Hold> holds) {
+    /** @param share a participant's holds, which are in the order of its needs */
+    static Messages.Look describe(Messages.Look look, List<Hold> share) {
+        List<Hold> holds = Runs.singles(share);
         Messages.Look.Builder described = look.toBuilder();
         BitSet uses = new BitSet();
         for (int place = 0; place < holds.size(); place++) {
@@ -52,6 +54,16 @@ final class FarTakes {
     /** The step's holds as their fragments have them. To be called once for each step that commits, in order. */
     List<Hold> settle(List<Hold> step) {
         return shares.isEmpty() ? step : step.stream().map(this::settle).toList();
+    }
+
+    /** In place of {@link #settle}, for a run. It has no optional take. */
+    void skip(List<Hold> run) {
+        for (Hold hold : run) {
+            Share share = shares.get(hold.end().piece);
+            if (share != null) {
+                share.nextHold += hold.steps();
+            }
+        }
     }
 
     private Hold settle(Hold planned) {

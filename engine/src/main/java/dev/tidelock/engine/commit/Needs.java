@@ -9,12 +9,14 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +49,7 @@ final class Needs {
     @Nullable
     Hold meet(Messages.Need need, List<Hold> stored) {
         LiveEnd end = region.own.offeredEnds().get(need.getEnd());
-        Hold hold = end.admits(chain) && !topology.isRevoked(end, round.shard()) && followsLastHolder(end, need)
-                ? hold(end, need)
-                : null;
+        Hold hold = admits(end, need) ? hold(end, need) : null;
 
         if (hold != null && (end instanceof Fold fold ? bind(fold, hold, stored) : stored.add(hold))) {
             return hold;
@@ -61,6 +61,80 @@ final class Needs {
         end.contentUnreported = true;
         region.report(end);
         return null;
+    }
+
+    /** The holds that meet all the needs of one run. Null if it is to be tried {@linkplain #singles step by step}. */
+    @Nullable
+    List<Hold> meetWhole(List<Messages.Need> run) {
+        List<Hold> holds = new ArrayList<>(run.size());
+        List<Value> given = null;
+        for (Messages.Need need : run) {
+            LiveEnd end = region.own.offeredEnds().get(need.getEnd());
+            Lane lane = end instanceof OwnEnd own && own.takesRuns() && admits(end, need) ? nextLane(end, need) : null;
+            if (lane == null || lane.free() < need.getRun()) {
+                return null;
+            }
+            if (given == null) {
+                given = end.kind().source() ? expectedItems(lane, need) : carriedItems(need);
+            }
+            if (given.size() < need.getRun()) {
+                return null;
+            }
+            holds.add(Hold.use(end, lane, need.getStep(), need.getStepId(), given.getFirst(), null)
+                    .forRun(given));
+        }
+        return holds;
+    }
+
+    /** What each step of a run needs. */
+    static List<Messages.Need> singles(List<Messages.Need> run) {
+        List<Messages.Need> singles = new ArrayList<>();
+        for (int place = 0; place < run.getFirst().getRun(); place++) {
+            for (Messages.Need need : run) {
+                singles.add(Messages.Need.newBuilder()
+                        .setStep(need.getStep() + place)
+                        .setStepId(Effect.Run.step(need.getStepId(), place))
+                        .setEnd(need.getEnd())
+                        .setAfter(need.getAfter())
+                        .setLane(need.getLane())
+                        .setIndex(need.getIndex() + place)
+                        .setExpected(need.getItem() == 0 ? need.getFingerprints(place) : 0)
+                        .setItem(need.getItem() == 0 ? 0 : need.getItem() + place)
+                        .build());
+            }
+        }
+        return singles;
+    }
+
+    /** A source's items, up to the first that the coordinator did not plan on. */
+    private static List<Value> expectedItems(Lane lane, Messages.Need run) {
+        List<Value> expected = new ArrayList<>(run.getRun());
+        for (int place = 0; place < run.getRun(); place++) {
+            Value item = lane.item(lane.cursor + place);
+            if (item.fingerprint() != run.getFingerprints(place)) {
+                break;
+            }
+            expected.add(item);
+        }
+        return expected;
+    }
+
+    private List<Value> carriedItems(Messages.Need run) {
+        List<Value> carried = new ArrayList<>(run.getRun());
+        for (int place = 0; place < run.getRun(); place++) {
+            carried.add(Wire.value(items.get(run.getItem() - 1 + place)));
+        }
+        return carried;
+    }
+
+    private boolean admits(LiveEnd end, Messages.Need need) {
+        return end.admits(chain) && !topology.isRevoked(end, round.shard()) && followsLastHolder(end, need);
+    }
+
+    /** The need's lane, if its first free position is the need's. */
+    private static @Nullable Lane nextLane(LiveEnd end, Messages.Need need) {
+        Lane lane = end.lane(need.getLane());
+        return lane == null || !lane.isFree() || lane.cursor != need.getIndex() ? null : lane;
     }
 
     private boolean bind(Fold fold, Hold hold, List<Hold> stored) {
@@ -109,8 +183,8 @@ final class Needs {
         if (end.definition.lossy()) {
             return ((OwnEnd) end).sink(step, stepId, value(need));
         }
-        Lane lane = end.lane(need.getLane());
-        if (lane == null || !lane.isFree() || lane.cursor != need.getIndex()) {
+        Lane lane = nextLane(end, need);
+        if (lane == null) {
             return null;
         }
         if (end.kind().source() && lane.item(lane.cursor).fingerprint() != need.getExpected()) {

@@ -9,6 +9,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.port.ClientLane;
 import dev.tidelock.engine.port.PortEnd;
@@ -30,7 +31,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Phase 2 at a fragment below the coordinator. It tries its share of a run on its real state, holds and logs the longest
+ * Phase 2 at a fragment below the coordinator. It tries its share of a round on its real state, holds and logs the longest
  * prefix that it can do, and then votes. From there on it is in doubt, and only the coordinator can release it.
  */
 final class Participant {
@@ -123,8 +124,7 @@ final class Participant {
         if (!region.part.store.isAboveMark(round)) {
             return;
         }
-        Prepared share =
-                new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), new ArrayList<>()), region);
+        Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), List.of()), region);
         int prefix = recoveries.containsKey(round.shard())
                 ? 0
                 : holdLongestPrefix(share, new Needs(region, topology, round, items), needs);
@@ -135,7 +135,7 @@ final class Participant {
         context.count(Counter.PREPARES);
         share.traced = wanted.getTraced();
         share.look = share.sight.look(context.ticket());
-        region.part.write(share.record);
+        save(share);
         inDoubt.put(round, share);
         ask.schedule();
         Runnable earlyVote = () -> {
@@ -161,10 +161,7 @@ final class Participant {
             vote.setPrefix(finding.prefix()).setLook(share.describe(finding.look()));
             if (finding.look().getBound()) {
                 context.count(Counter.LATE_BINDINGS);
-                List<Effect.SavedHold> holds =
-                        share.holds.stream().map(Participant::saved).toList();
-                share.record = new Effect.Prepare(round, share.record.route(), holds);
-                region.part.write(share.record);
+                save(share);
             }
         }
         context.afterCommit(() -> relay.send(vote.build(), false));
@@ -173,11 +170,12 @@ final class Participant {
     /** Takes up the holds of a share that an earlier leader prepared. */
     void recover(Effect.Prepare record) {
         context.count(Counter.RECOVERED_PREPARES);
-        Prepared share = new Prepared(record, region);
+        List<Effect.SavedHold> singly = record.holds();
+        Prepared share = new Prepared(new Effect.Prepare(record.round(), record.route(), List.copyOf(singly)), region);
         share.voted = true;
         share.old = true;
         share.inherited = true;
-        for (Effect.SavedHold held : record.holds()) {
+        for (Effect.SavedHold held : singly) {
             Effect.Use use = held.use();
             OwnEnd end = region.storedEnd(use.end());
             Lane lane = held.reason() ? null : end.lane(use.lane());
@@ -277,19 +275,41 @@ final class Participant {
         relay.send(vote.build(), !votesLast);
     }
 
-    private static Effect.SavedHold saved(Hold hold) {
-        Effect.Use use = ((OwnEnd) hold.end()).effect(hold);
-        return new Effect.SavedHold(hold.step(), hold.index(), hold.role() == Hold.Role.REASON, use);
+    private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
+        int prefix = Round.WHOLE;
+        for (int first = 0, past = 0; first < wanted.size() && prefix == Round.WHOLE; first = past) {
+            Messages.Need need = wanted.get(first);
+            while (past < wanted.size() && wanted.get(past).getStep() == need.getStep()) {
+                past++;
+            }
+            if (need.getRun() > 0) {
+                prefix = holdRun(share, needs, wanted.subList(first, past));
+            } else if (!holdStep(share, needs, wanted.subList(first, past))) {
+                prefix = need.getStep();
+            }
+        }
+        return prefix;
     }
 
-    private int holdLongestPrefix(Prepared share, Needs needs, List<Messages.Need> wanted) {
-        List<Hold> step = new ArrayList<>();
+    /** Returns the prefix that it can do. */
+    private int holdRun(Prepared share, Needs needs, List<Messages.Need> run) {
+        List<Hold> whole = share.binding == null ? needs.meetWhole(run) : null;
+        context.count(whole == null ? Counter.SPLIT_PREPARES : Counter.PREPARED_RUNS);
+        if (whole == null) {
+            return holdLongestPrefix(share, needs, Needs.singles(run));
+        }
+        whole.forEach(hold -> acquire(share, hold));
+        return Round.WHOLE;
+    }
+
+    /** A step is judged whole, on the state before it. Returns whether it can be done. */
+    private static boolean holdStep(Prepared share, Needs needs, List<Messages.Need> wanted) {
+        List<Hold> step = new ArrayList<>(wanted.size());
         List<Hold> onFolds = new ArrayList<>(0);
-        for (int next = 0; next < wanted.size(); next++) {
-            Messages.Need need = wanted.get(next);
+        for (Messages.Need need : wanted) {
             Hold hold = needs.meet(need, step);
             if (hold == null) {
-                return need.getStep();
+                return false;
             }
             if (share.binding != null) {
                 share.binding.noteNeedMet(share.holds.size() + step.size());
@@ -297,20 +317,15 @@ final class Participant {
             if (hold.end() instanceof Fold) {
                 onFolds.add(hold);
             }
-            // A step is judged whole, on the state before it.
-            if (next + 1 == wanted.size() || wanted.get(next + 1).getStep() != need.getStep()) {
-                for (Hold met : step) {
-                    share.record.holds().add(saved(met));
-                    acquire(share, met);
-                }
-                for (int place = 0; place < onFolds.size(); place++) {
-                    requireNonNull(share.binding).acquire(onFolds.get(place), share.record.round());
-                }
-                step.clear();
-                onFolds.clear();
-            }
         }
-        return Round.WHOLE;
+        step.forEach(met -> acquire(share, met));
+        onFolds.forEach(hold -> requireNonNull(share.binding).acquire(hold, share.record.round()));
+        return true;
+    }
+
+    private void save(Prepared share) {
+        share.record = new Effect.Prepare(share.record.round(), share.record.route(), Runs.saved(share.holds));
+        region.part.write(share.record);
     }
 
     private static void acquire(Prepared share, Hold hold) {
@@ -332,18 +347,20 @@ final class Participant {
         RoundId round = share.record.round();
         inDoubt.remove(round);
         region.part.write(new Effect.Resolve(round, share.prefix));
-        for (int index = 0; index < share.holds.size(); index++) {
-            Hold hold = share.holds.get(index);
-            boolean happened = hold.step() < share.prefix;
-            if (happened && hold.role() == Hold.Role.USE) {
-                // The decision and the share are both saved, so the answer can go at once.
-                ((OwnEnd) hold.end())
-                        .applied(hold, share.record.holds().get(index).use(), share.voted);
-                if (share.binding != null && share.binding.isTakenAlong(hold, index)) {
+        int index = 0;
+        for (Effect.Held held : share.record.held()) {
+            if (held instanceof Effect.SavedRun saved) {
+                int first = index;
+                index += saved.indexes().length();
+                resolveRun(share, share.holds.subList(first, index), saved.run());
+            } else {
+                Hold hold = share.holds.get(index);
+                resolve(share, hold, ((Effect.SavedHold) held).use());
+                if (isUsed(share, hold) && share.binding != null && share.binding.isTakenAlong(hold, index)) {
                     region.stepHappened(List.of(hold));
                 }
+                index++;
             }
-            hold.end().release(hold, happened);
         }
         if (share.binding != null) {
             share.binding.release(share.prefix);
@@ -355,6 +372,34 @@ final class Participant {
             recoveries.values().forEach(PledgeRecovery::askIfReady);
         }
         return true;
+    }
+
+    private void resolveRun(Prepared share, List<Hold> holds, Effect.Run run) {
+        Hold first = holds.getFirst();
+        if (first.step() >= share.prefix) {
+            holds.forEach(hold -> hold.end().release(hold, false));
+        } else if (first.step() + run.count() > share.prefix) {
+            context.count(Counter.PREFIXES_INSIDE_RUNS);
+            Runs.singles(holds).forEach(hold -> resolve(share, hold, ((OwnEnd) hold.end()).effect(hold)));
+        } else {
+            long itemBytes = first.valueBytes();
+            for (Hold hold : holds) {
+                ((OwnEnd) hold.end()).applied(hold, run, itemBytes, share.voted);
+                hold.end().release(hold, true);
+            }
+        }
+    }
+
+    private static void resolve(Prepared share, Hold hold, Effect.Use effect) {
+        if (isUsed(share, hold)) {
+            // The decision and the share are both saved, so the answer can go at once.
+            ((OwnEnd) hold.end()).applied(hold, effect, share.voted);
+        }
+        hold.end().release(hold, hold.step() < share.prefix);
+    }
+
+    private static boolean isUsed(Prepared share, Hold hold) {
+        return hold.step() < share.prefix && hold.role() == Hold.Role.USE;
     }
 
     private void acknowledge(RoundId round, int prefix, List<Integer> routeBack) {

@@ -118,7 +118,7 @@ final class Pledges {
         List<Pledge> pledges = new ArrayList<>();
         long bytes = 0;
         for (Hold hold : holds) {
-            bytes += BYTES_PER_HOLD + (hold.value() == null ? 0 : hold.value().size());
+            bytes += (long) BYTES_PER_HOLD * hold.steps() + hold.valueBytes();
             if (pledges.isEmpty() || pledges.getLast().port != hold.end()) {
                 pledges.add(pledge((PortEnd) hold.end(), round, route));
             }

@@ -128,7 +128,7 @@ final class Precedence {
         for (Round round : due) {
             if (holds < Coordinator.HOLDS_IN_A_ROUND && bytes < Round.MOST_OWN_BYTES) {
                 fitting.add(round);
-                holds += round.holds.size();
+                holds += round.singleHolds;
                 bytes += round.heldBytes();
             }
         }

@@ -85,12 +85,16 @@ final class Relay {
 
     /** Items that none of the shares gets are left blank, which keeps the numbers of the others. */
     private static Messages.Prepare narrow(Messages.Prepare prepare, List<Messages.Share> shares) {
+        Messages.Prepare.Builder narrowed = prepare.toBuilder().clearShares().addAllShares(shares);
+        if (shares.stream().anyMatch(Messages.Share::getNeedsAllItems)) {
+            return narrowed.build();
+        }
         List<Messages.Item> items = Wire.items(prepare);
         BitSet needed = new BitSet();
         for (int share = 0; share < shares.size() && needed.nextClearBit(1) <= items.size(); share++) {
-            Wire.needs(shares.get(share)).forEach(need -> needed.set(need.getItem()));
+            Wire.needs(shares.get(share))
+                    .forEach(need -> needed.set(need.getItem(), need.getItem() + Math.max(1, need.getRun())));
         }
-        Messages.Prepare.Builder narrowed = prepare.toBuilder().clearShares().addAllShares(shares);
         if (needed.nextClearBit(1) <= items.size()) {
             Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
             for (int index = 0; index < items.size(); index++) {

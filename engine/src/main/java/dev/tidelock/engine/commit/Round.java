@@ -1,5 +1,7 @@
 package dev.tidelock.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.end.Hold;
@@ -7,17 +9,14 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
-import dev.tidelock.model.End;
-import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,9 +26,9 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A run of steps that this shard is to decide. It is open for more steps until the end of the turn. */
+/** The steps that this shard is to decide. It is open for more steps until the end of the turn. */
 public final class Round {
-    /** The prefix that is all of a run, however long. */
+    /** The prefix that is all of a round, however long. */
     static final int WHOLE = Integer.MAX_VALUE;
 
     private static final int MOST_STEPS = 4096;
@@ -67,7 +66,7 @@ public final class Round {
     /** Earlier rounds that hold some of the same ends. This one is void unless they commit in full. */
     final Set<Round> predecessors = new LinkedHashSet<>();
 
-    final Map<Piece, Messages.Needs.Builder> shares = new LinkedHashMap<>();
+    final Set<Piece> shares = new LinkedHashSet<>();
     final Set<Piece> yetToVote = new LinkedHashSet<>();
 
     /** The fragments that voted before saving their shares, with the terms in which they did. */
@@ -89,6 +88,10 @@ public final class Round {
     int committedHolds;
 
     public int steps;
+
+    /** How many holds it would have with no runs. */
+    int singleHolds;
+
     long bytes;
 
     /** The shortest prefix that anyone has voted for. */
@@ -105,13 +108,13 @@ public final class Round {
     /** It has given up its reservations, so that a silent participant keeps nobody else from a sink. */
     boolean overdue;
 
-    /** The ends whose sieves its shares have. */
-    private final Set<LiveEnd> sieved = new HashSet<>(0);
+    /** Null once it is closed. */
+    private @Nullable OpenPrepare prepare = new OpenPrepare();
 
     private long ownBytes;
-    private @Nullable Value lastOwnValue;
-    private final Messages.Cargo.Builder cargo = Messages.Cargo.newBuilder();
-    private final IdentityHashMap<Value, Integer> itemNumbers = new IdentityHashMap<>();
+
+    /** The value, or a run's list of them, that was last counted in {@link #ownBytes}. */
+    private @Nullable Object lastGiven;
 
     Round(RoundId id, long startNanos, long startTicket) {
         this.id = id;
@@ -122,10 +125,15 @@ public final class Round {
     }
 
     boolean hasRoom(boolean onCredit) {
-        return open
-                && steps < (onCredit ? LiveEnd.MOST_STEPS_ON_CREDIT : MOST_STEPS)
-                && bytes < MOST_BYTES
-                && ownBytes < MOST_OWN_BYTES;
+        return open && stepsLeft(onCredit) > 0 && bytesLeft() > 0;
+    }
+
+    public int stepsLeft(boolean onCredit) {
+        return (onCredit ? LiveEnd.MOST_STEPS_ON_CREDIT : MOST_STEPS) - steps;
+    }
+
+    long bytesLeft() {
+        return Math.min(MOST_BYTES - bytes, MOST_OWN_BYTES - ownBytes);
     }
 
     /**
@@ -143,15 +151,50 @@ public final class Round {
         return bytes + ownBytes;
     }
 
-    /** The holds of the next step to commit. Empty if the prefix has no more. */
+    boolean hasNextStep() {
+        return committedHolds < holds.size() && holds.get(committedHolds).step() < prefix;
+    }
+
+    /** The holds of the next step or run to commit. */
     List<Hold> nextStep() {
-        int past = committedHolds;
-        while (past < holds.size()
-                && holds.get(past).step() < prefix
-                && holds.get(past).step() == holds.get(committedHolds).step()) {
-            past++;
+        return holds.subList(committedHolds, Runs.past(holds, committedHolds));
+    }
+
+    /** Whether the prefix has all of the run, and one lane of each own sink would get all its items if they came one by one. */
+    boolean canCommitWhole(List<Hold> run) {
+        Hold first = run.getFirst();
+        long weight = 0;
+        for (Value item : first.run()) {
+            weight += Runs.weight(item);
         }
-        return holds.subList(committedHolds, past);
+        for (Hold hold : run) {
+            if (hold.role() == Hold.Role.ROOM && hold.end() instanceof OwnEnd sink) {
+                Lane lane = sink.hasRoomFor(id) ? sink.first() : null;
+                // The ends may all draw on the same room.
+                if (lane == null
+                        || lane.isHeld()
+                        || lane.freeInARow() < hold.steps()
+                        || sink.runBytes() / run.size() < weight) {
+                    return false;
+                }
+            }
+        }
+        return first.step() + first.steps() <= prefix && usedNames.isEmpty();
+    }
+
+    /** Replaces the runs in a part of its holds by their single steps. */
+    static void split(List<Hold> part) {
+        List<Hold> singles = Runs.singles(part);
+        part.clear();
+        part.addAll(singles);
+    }
+
+    /** Places that are noted are bound one by one, so no run is left. */
+    void notePlaces() {
+        if (holds.size() < singleHolds) {
+            split(holds);
+        }
+        places.note(holds);
     }
 
     /** To be called once for each step that commits, in order. */
@@ -232,10 +275,11 @@ public final class Round {
         LiveEnd end = hold.end();
         if (!end.piece.isOwn()) {
 
-            shares.computeIfAbsent(end.piece, piece -> Messages.Needs.newBuilder())
-                    .addNeeds(need(hold));
+            shares.add(end.piece);
+            requireNonNull(prepare).add(hold);
+            bytes = prepare.itemBytes();
         } else if (!end.kind().source()) {
-            countOwn(hold.value());
+            countOwn(hold);
         }
         if (hold.role() == Hold.Role.ROOM) {
             reservesRoom = true;
@@ -245,72 +289,27 @@ public final class Round {
             }
         }
         holds.add(hold);
+        singleHolds += hold.steps();
     }
 
     Messages.Prepare close(boolean reliesOnBuffers, boolean traced) {
         open = false;
         if (!expectedRoom.isEmpty()) {
-            holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + 1));
+            holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + hold.steps()));
         }
-        yetToVote.addAll(shares.keySet());
-        Messages.Prepare.Builder prepare =
-                Messages.Prepare.newBuilder().setCargo(cargo.build().toByteString());
-        shares.forEach((piece, needs) -> prepare.addShares(Messages.Share.newBuilder()
-                .addAllRoute(piece.route)
-                .setReliesOnBuffers(reliesOnBuffers)
-                .setTraced(traced)
-                .setNeeds(needs.build().toByteString())));
+        yetToVote.addAll(shares);
+        Messages.Prepare closed = requireNonNull(prepare).close(id, reliesOnBuffers, traced);
         // The round lives on until its decision, and the collector would copy all this meanwhile.
-        shares.values().forEach(Messages.Needs.Builder::clear);
-        cargo.clear();
-        return prepare.setRound(Wire.round(id)).build();
-    }
-
-    private Messages.Need.Builder need(Hold hold) {
-        LiveEnd end = hold.end();
-        Messages.Need.Builder need = Messages.Need.newBuilder()
-                .setStep(hold.step())
-                .setStepId(hold.stepId())
-                .setEnd(end.index)
-                .setAfter(end.lastRound);
-        Lane lane = hold.lane();
-        if (lane != null) {
-            need.setLane(lane.id).setIndex(hold.index());
-        }
-        need.setOptional(hold.optional()).setSieved(hold.sieve() != null);
-        if (hold.sieve() != null && sieved.add(end)) {
-            need.setSieve(Json.write(hold.sieve()));
-        }
-        if (hold.role() == Hold.Role.REASON && !hold.optional()) {
-            if (lane == null) {
-                return need.setReason(true).setExpected(end.digest());
-            }
-            long item = end.kind().source() ? lane.item(hold.index()).fingerprint() : 0;
-            return need.setPartner(true).setExpected(item);
-        }
-        if (hold.refusal() != null) {
-            need.setRefusal(hold.refusal());
-        }
-        Value value = hold.value();
-        if (end.kind().source()) {
-            return need.setExpected(LiveEnd.fingerprint(value));
-        }
-        if (end.kind() == End.Kind.CELL) {
-            need.setExpected(end.digest());
-        }
-        return need.setItem(value == null ? 0 : itemNumbers.computeIfAbsent(value, this::addItem));
+        prepare = null;
+        return closed;
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void countOwn(@Nullable Value value) {
-        if (value != null && value != lastOwnValue) {
-            lastOwnValue = value;
-            ownBytes += value.size();
+    private void countOwn(Hold hold) {
+        Object given = hold.isRun() ? hold.run() : hold.value();
+        if (given != null && given != lastGiven) {
+            lastGiven = given;
+            ownBytes += hold.valueBytes();
         }
-    }
-
-    private int addItem(Value value) {
-        bytes += value.size();
-        return cargo.addItems(Wire.item(value)).getItemsCount();
     }
 }

@@ -71,7 +71,7 @@ final class SecondLooks {
 
     void closed(Round round) {
         if (needed) {
-            round.places.note(round.holds);
+            round.notePlaces();
             Messages.Look look = round.sight.look(context.ticket());
             if (look != null) {
                 round.instant.planned(region.own, look);
@@ -112,7 +112,7 @@ final class SecondLooks {
         round.askedNanos = context.nowNanos;
         round.askedTicket = context.ticket();
         round.overdue = false;
-        round.places.note(round.holds);
+        round.notePlaces();
         for (Piece piece : due) {
             context.count(Counter.SECOND_LOOKS);
             round.yetToVote.add(piece);
@@ -128,7 +128,7 @@ final class SecondLooks {
         if (round.places.suffice()) {
             round.instant.notBefore(round.places.usedTicket());
         } else {
-            round.places.note(round.holds);
+            round.notePlaces();
             round.instant.notBefore(context.ticket());
         }
         List<Piece> due = due(round);

@@ -97,8 +97,12 @@ public abstract class Lane {
         return free > 0;
     }
 
+    public long free() {
+        return free;
+    }
+
     /** How many steps in a row would use this lane, which is its end's first. Lanes take turns, so that is 1 if another waits. */
-    long freeInARow() {
+    public long freeInARow() {
         return next == null ? free : 1;
     }
 
@@ -161,8 +165,8 @@ public abstract class Lane {
         end.list(this);
     }
 
-    /** A step uses {@code index}, and the lane goes behind the others. */
-    void advancePast(long index) {
+    /** Steps use the hold's positions, and the lane goes behind the others. */
+    void advancePast(Hold use) {
         if (!isHeld()) {
             sinceBeforeHolds = since;
             positionBeforeHolds = position();
@@ -170,8 +174,8 @@ public abstract class Lane {
         if (isFree()) {
             end.unlist(this);
         }
-        cursor = index + 1;
-        end.history.advances++;
+        cursor = use.lastIndex() + 1;
+        end.history.advances += use.steps();
         recount();
         if (isFree()) {
             end.list(this);

@@ -219,6 +219,11 @@ public abstract class LiveEnd {
         return free <= reserved && expectedRoom() > 0;
     }
 
+    /** How many more steps can reserve room here on the same terms: on places that are free, or else on credit. */
+    public long roomInARow() {
+        return free - reserved + (free > reserved ? 0 : expectedRoom());
+    }
+
     /** Places that are likely to be free by the time that a round begun now is decided. */
     protected long expectedRoom() {
         return 0;
@@ -264,19 +269,19 @@ public abstract class LiveEnd {
         owner = chain;
         switch (hold.role()) {
             case USE -> {
-                uses++;
+                uses += hold.steps();
                 lastRound = round;
                 heldContent = kind() == End.Kind.CELL ? hold.value() : null;
                 Lane lane = hold.lane();
                 if (lane != null) {
-                    lane.advancePast(hold.index());
+                    lane.advancePast(hold);
                 }
             }
             case REASON -> {
                 reasons++;
                 lastRound = round;
             }
-            case ROOM -> reserved++;
+            case ROOM -> reserved += hold.steps();
         }
         holdsChanged();
     }
@@ -284,12 +289,12 @@ public abstract class LiveEnd {
     /** Lets go of a hold. If its step happened, that has been applied already. */
     public void release(Hold hold, boolean happened) {
         switch (hold.role()) {
-            case USE -> uses--;
+            case USE -> uses -= hold.steps();
             case REASON -> {
                 reasons--;
                 pastReasons++;
             }
-            case ROOM -> reserved--;
+            case ROOM -> reserved -= hold.steps();
         }
         if (sifting != null && reasons == 0) {
             sifting.forgetArrivals();

@@ -109,7 +109,7 @@ public abstract class OwnEnd extends LiveEnd {
     public void fire(Hold use) {
         Lane lane = use.lane();
         if (lane != null) {
-            lane.advancePast(use.index());
+            lane.advancePast(use);
         }
         commit(use);
     }
@@ -141,15 +141,20 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     /** Follows up a run that the store has applied, and whose items have so many bytes. */
-    public void applied(Lane lane, Effect.Run run, long itemBytes) {
+    public void applied(Hold use, Effect.Run run, long itemBytes, boolean durable) {
         flowed += run.count();
         flowedBytes += itemBytes;
-        noteUse(lane);
+        noteUse(use.lane());
+    }
+
+    /** Whether it can follow up several steps at once. */
+    public boolean takesRuns() {
+        return true;
     }
 
     /**
-     * Steps may pass items that take so much of the heap through the end before it has to follow them up. It is 0 or less at an end
-     * that must see each step by itself.
+     * Steps that hold nothing yet may pass items that take so much of the heap through the first lane, before the end has to follow them
+     * up. It is 0 or less if each step may change what the next can do.
      */
     public long runBytes() {
         return 0;

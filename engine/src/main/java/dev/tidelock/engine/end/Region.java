@@ -219,10 +219,7 @@ public abstract class Region {
             }
         }
         long stepId = holds.isEmpty() ? 0 : holds.getFirst().stepId();
-        countSteps(1);
-        if (Journal.isNegotiated(stepId)) {
-            context.count(Counter.NEGOTIATED_STEPS);
-        }
+        countSteps(stepId, 1);
         if (!part.tracers.isEmpty() && !holds.isEmpty()) {
             List<TracedStep.Use> uses = holds.stream()
                     .filter(hold -> hold.role() != Hold.Role.REASON)
@@ -240,7 +237,10 @@ public abstract class Region {
         }
     }
 
-    void countSteps(int count) {
+    void countSteps(long firstId, int count) {
+        if (Journal.isNegotiated(firstId)) {
+            context.count(Counter.NEGOTIATED_STEPS, count);
+        }
         context.count(Counter.STEPS, count);
         part.steps += count;
         part.tracers.countSteps(count);

@@ -120,6 +120,11 @@ final class Attempts {
         return outdated && !awaitsSearch;
     }
 
+    /** Whether every step whose ends are held here is to fire. */
+    boolean isUncontested() {
+        return !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle();
+    }
+
     /** Returns whether the step is to fire now. If not, the search will not find it again until there is news. */
     boolean admit(Step step) {
         view.scope.learnFrom(step);
@@ -127,7 +132,7 @@ final class Attempts {
         for (int index = 0; index < step.size(); index++) {
             held &= view.holds(view.end(step.involved(index)));
         }
-        if (held && !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle()) {
+        if (held && isUncontested()) {
             hasFired = true;
             return true;
         }

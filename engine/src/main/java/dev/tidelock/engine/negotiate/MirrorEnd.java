@@ -97,7 +97,7 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public void commit(Hold use) {
         if (use.lane() instanceof MirrorLane lane) {
-            lane.moveTo(use.index() + 1);
+            lane.moveTo(use.lastIndex() + 1);
             lane.refresh();
         } else if (kind() == End.Kind.CELL) {
             content = use.value();

@@ -1,17 +1,15 @@
 package dev.tidelock.engine.negotiate;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.automaton.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.OpenRun;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Runs;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
@@ -46,7 +44,7 @@ final class Planner {
     boolean plan(View view) {
         Step step = view.finder.step;
 
-        for (int planned = 0; planned < STEPS_AT_A_TIME; planned++) {
+        for (int planned = 0; planned < STEPS_AT_A_TIME; ) {
             if (!coordinator.hasRoom() || region.isResting() || !findStep(view)) {
                 return false;
             }
@@ -68,11 +66,8 @@ final class Planner {
                 }
             }
             region.stepPlanned(servesPort, advancesItem);
-            if (crossesCut || followsRound) {
-                join(view, chooseRound(view), crossesCut);
-            } else {
-                planned += fire(view, servesPort || advancesItem ? STEPS_AT_A_TIME - planned : 1) - 1;
-            }
+            int mostSteps = servesPort || advancesItem ? STEPS_AT_A_TIME - planned : 1;
+            planned += crossesCut || followsRound ? join(view, crossesCut, mostSteps) : fire(view, mostSteps);
             if (context.firing.isSliceOver()) {
                 break;
             }
@@ -94,59 +89,37 @@ final class Planner {
 
     /** Fires the step, and up to so many in all if the next would be like it. Returns how many. */
     private int fire(View view, int mostSteps) {
-        if (mostSteps > 1 && beginsRun(view)) {
-            Step step = view.finder.step;
-            List<Lane> lanes = new ArrayList<>(step.uses());
-            for (int use = 0; use < step.uses(); use++) {
-                lanes.add(requireNonNull(view.end(step.end(use)).first()));
-            }
-            OpenRun run = new OpenRun(lanes);
-            run.extend(mostSteps, view.automaton::repeatsWith);
-            if (run.steps() > 1) {
-                run.fire();
-                return run.steps();
-            }
-        }
-        fireAlone(view);
-        return 1;
-    }
-
-    /** Loans, attempts, patience and tracers each have something to say about every step. */
-    private boolean beginsRun(View view) {
         Step step = view.finder.step;
-        for (int use = 0; use < step.uses(); use++) {
-            if (!OpenRun.mayInclude(view.end(step.end(use)))) {
-                return false;
-            }
-        }
-        Lane source = step.uses() == 0 ? null : view.end(step.end(0)).first();
-        if (source == null || !source.end.kind().source()) {
-            return false;
-        }
-        Value second = source.item(source.cursor + 1);
-        return region.own.fragment.cuts().isEmpty()
-                && !view.finder.foundAside()
-                && !view.attempts.areUnderWay()
-                && view.waits.isIdle()
-                && region.part.tracers.isEmpty()
-                && OpenRun.mayInclude(second)
-                && view.automaton.repeatsWith(second);
-    }
-
-    private void fireAlone(View view) {
-        Step step = view.finder.step;
-        long stepId = context.journal.newStepId(false);
+        List<Value> run = RunFinder.toFire(view, mostSteps);
+        int steps = Math.max(1, run.size());
+        long stepId = context.journal.newStepIds(steps, false);
         // All holds are made before any is applied, since a step is judged on the state before it.
         for (int use = 0; use < step.uses(); use++) {
             holds.add(hold(view, use, 0, stepId, false));
         }
-        region.fire(holds);
+        if (run.isEmpty()) {
+            region.fire(holds);
+        } else {
+            holds.replaceAll(hold -> hold.forRun(run));
+            holds.forEach(Runs::advance);
+            Runs.commit(region, holds);
+        }
         holds.clear();
+        return steps;
     }
 
-    private void join(View view, Round round, boolean crossesCut) {
+    /** As {@link #fire}, for a step that needs a round. */
+    private int join(View view, boolean crossesCut, int mostSteps) {
         Step step = view.finder.step;
-        long stepId = context.journal.newStepId(crossesCut);
+        boolean onCredit = false;
+        for (int index = 0; index < step.size(); index++) {
+            onCredit |= view.end(step.involved(index)).isOverbooked();
+        }
+        Round round = chooseRound(view, onCredit);
+        List<Value> run =
+                RunFinder.toJoin(view, Math.min(mostSteps, round.stepsLeft(onCredit)), coordinator.bytesLeft(round));
+        int steps = Math.max(1, run.size());
+        long stepId = context.journal.newStepIds(steps, crossesCut);
         for (int use = 0; use < step.uses(); use++) {
             holds.add(hold(view, use, round.steps, stepId, true));
         }
@@ -165,9 +138,13 @@ final class Planner {
             Lane lane = farLossy ? null : view.finder.lane(end, step.partnerChoice(partner));
             holds.add(Hold.partner(view.end(end), lane, round.steps, stepId));
         }
+        if (!run.isEmpty()) {
+            holds.replaceAll(hold -> hold.forRun(run));
+        }
         coordinator.addStep(round, holds);
         view.attempts.noteRound(holds, round.number());
         holds.clear();
+        return steps;
     }
 
     /** The automaton knows dead letters only as items. They are sealed on their way into their buffer, and opened at their port. */
@@ -202,16 +179,14 @@ final class Planner {
         return Hold.use(end, lane, place, stepId, value, step.refusal());
     }
 
-    private Round chooseRound(View view) {
+    private Round chooseRound(View view, boolean onCredit) {
         Step step = view.finder.step;
         Set<Piece> involved = new HashSet<>();
         long latestHolder = 0;
-        boolean onCredit = false;
         boolean mayRelyOnAbsence = step.reasons() > 0;
         for (int index = 0; index < step.size(); index++) {
             LiveEnd end = view.end(step.involved(index));
             involved.add(end.piece);
-            onCredit |= end.isOverbooked();
             latestHolder = end.isHeld() ? Math.max(latestHolder, end.lastRound) : latestHolder;
             mayRelyOnAbsence |= end.definition.lossy();
         }

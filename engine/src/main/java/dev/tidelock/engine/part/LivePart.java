@@ -126,7 +126,7 @@ public final class LivePart {
             case Effect.Run run -> {
                 revisions.noteStep();
                 run.sinks().forEach(sink -> changedInRecord[sink.end()] = context.openRecord());
-                yield run.source().end();
+                yield run.source() == null ? -1 : run.source().end();
             }
             case Effect.TakeSealed take -> take.end();
             case Effect.Resolve _ -> {

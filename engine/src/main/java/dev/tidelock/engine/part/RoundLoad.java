@@ -28,6 +28,11 @@ public final class RoundLoad extends Occupant {
         return heapBytes() < MOST_BYTES && super.hasRoom();
     }
 
+    @Override
+    public long roomBytes() {
+        return Math.min(MOST_BYTES - heapBytes(), super.roomBytes());
+    }
+
     public void add(long moreBytes) {
         if (weigh(heapBytes() + moreBytes)) {
             reviewed();

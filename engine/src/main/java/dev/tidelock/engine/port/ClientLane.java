@@ -371,18 +371,17 @@ public final class ClientLane extends Lane {
     }
 
     /** Answers the operations that the ledger has just settled. Those for which the same sessions wait are answered together. */
-    void settled(Effect.Run run) {
-        long firstSeq = position() - run.count();
+    void settled(long firstSeq, Effect.Run run, boolean durable) {
         for (int from = 0, to = 1; from < run.count(); from = to++) {
             List<PortSession> listeners = waiting.sessions(firstSeq + from);
             while (to < run.count() && waiting.sessions(firstSeq + to).equals(listeners)) {
                 to++;
             }
             for (PortSession listener : listeners) {
-                listener.answer(firstSeq, run, from, to, port.kind() == End.Kind.TAKE);
+                listener.answer(firstSeq, run, from, to, port.kind() == End.Kind.TAKE, durable);
             }
         }
-        settledThrough(position() - 1);
+        settledThrough(firstSeq + run.count() - 1);
     }
 
     private void settledThrough(long seq) {

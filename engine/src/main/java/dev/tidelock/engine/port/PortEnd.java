@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
-import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Account;
@@ -168,14 +167,14 @@ public final class PortEnd extends OwnEnd {
     }
 
     @Override
-    public void applied(Lane lane, Effect.Run run, long itemBytes) {
-        ((ClientLane) lane).settled(run);
-        super.applied(lane, run, itemBytes);
+    public void applied(Hold use, Effect.Run run, long itemBytes, boolean durable) {
+        ((ClientLane) requireNonNull(use.lane())).settled(use.index(), run, durable);
+        super.applied(use, run, itemBytes, durable);
     }
 
     @Override
     public long runBytes() {
-        return !opensLetters && first() instanceof ClientLane lane ? lane.kept.roomBytes() : 0;
+        return first() instanceof ClientLane lane ? lane.kept.roomBytes() : 0;
     }
 
     /**
@@ -212,7 +211,7 @@ public final class PortEnd extends OwnEnd {
     public void acquire(Hold hold, Chain chain, long round) {
         if (hold.role() == Hold.Role.USE && hold.lane() instanceof ClientLane lane) {
             checkState(!lane.aside, "%s is used while it is set aside", definition);
-            lane.holds++;
+            lane.holds += hold.steps();
         }
         super.acquire(hold, chain, round);
     }
@@ -220,7 +219,7 @@ public final class PortEnd extends OwnEnd {
     @Override
     public void release(Hold hold, boolean happened) {
         if (hold.role() == Hold.Role.USE && hold.lane() instanceof ClientLane lane) {
-            lane.holds--;
+            lane.holds -= hold.steps();
             if (lane.aside) {
                 bringBackIfReleased(lane);
                 return;

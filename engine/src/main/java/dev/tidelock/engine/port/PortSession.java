@@ -268,9 +268,8 @@ public final class PortSession implements Session {
     }
 
     /** Answers the steps from {@code from} up to {@code to} of a run whose first step has settled {@code firstSeq}. */
-    void answer(long firstSeq, Effect.Run run, int from, int to, boolean withItems) {
-        endGathering();
-        context.afterCommit(() -> {
+    void answer(long firstSeq, Effect.Run run, int from, int to, boolean withItems, boolean durable) {
+        Runnable answers = () -> {
             for (int place = from; place < to && caller != null; place++) {
                 long step = run.step(place);
                 caller.completed(
@@ -279,7 +278,13 @@ public final class PortSession implements Session {
                         Journal.isNegotiated(step),
                         withItems ? run.items().get(place) : null);
             }
-        });
+        };
+        if (durable && announced) {
+            context.closing.add(answers);
+        } else {
+            endGathering();
+            context.afterCommit(answers);
+        }
     }
 
     /** Answers with a kept outcome, if it is of an operation with that fingerprint. */

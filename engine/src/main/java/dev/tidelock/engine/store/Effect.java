@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -142,23 +143,40 @@ public sealed interface Effect {
     /**
      * Consecutive steps, each of which passes one source's next item unchanged to the same sinks. It means the same as its {@link #uses}.
      *
+     * @param source null if it is on another shard
      * @param fingerprints of each step's item if the source is a port, and otherwise empty
      * @param items of each step, or empty if there are no sinks
      */
     record Run(
-            long firstStep, int count, Leg source, List<Leg> sinks, ImmutableLongArray fingerprints, List<Value> items)
+            long firstStep,
+            int count,
+            @Nullable Leg source,
+            List<Leg> sinks,
+            ImmutableLongArray fingerprints,
+            List<Value> items)
             implements Effect {
-        /** The lowest bit of a step's id is no part of its number. */
         public long step(int place) {
+            return step(firstStep, place);
+        }
+
+        /** The lowest bit of a step's id is no part of its number. */
+        public static long step(long firstStep, int place) {
             return firstStep + 2L * place;
         }
 
-        /** For checkers. It makes the objects that a run is there to avoid. */
+        /** The source, if there is one, and then the sinks. */
+        public List<Leg> legs() {
+            return source == null ? sinks : Lists.asList(source, sinks.toArray(Leg[]::new));
+        }
+
+        /** Step by step, in the order of the {@link #legs}. It makes the objects that a run is there to avoid. */
         public List<Use> uses() {
             List<Use> uses = new ArrayList<>();
             for (int place = 0; place < count; place++) {
                 long fingerprint = fingerprints.isEmpty() ? 0 : fingerprints.get(place);
-                uses.add(new Use(source.end(), source.lane(), step(place), fingerprint, null, null));
+                if (source != null) {
+                    uses.add(new Use(source.end(), source.lane(), step(place), fingerprint, null, null));
+                }
                 for (Leg sink : sinks) {
                     uses.add(new Use(sink.end(), sink.lane(), step(place), 0, items.get(place), null));
                 }
@@ -262,19 +280,57 @@ public sealed interface Effect {
     record PeerRecovery(int end, long recovery) implements Effect {}
 
     /**
-     * A share of a run is held until its decision. {@code route} leads from the coordinator to this shard. It is written
+     * A share of a round is held until its decision. {@code route} leads from the coordinator to this shard. It is written
      * again if it binds a take that came late.
      */
-    record Prepare(RoundId round, List<Integer> route, List<SavedHold> holds) implements Effect {}
+    record Prepare(RoundId round, List<Integer> route, List<Held> held) implements Effect {
+        public List<SavedHold> holds() {
+            return Held.singly(held);
+        }
+    }
+
+    /** A part of a prepared share. */
+    sealed interface Held {
+        /** It means the same as these. */
+        List<SavedHold> holds();
+
+        static List<SavedHold> singly(List<Held> share) {
+            return share.stream().flatMap(held -> held.holds().stream()).toList();
+        }
+    }
+
+    /**
+     * All that a share holds for the steps of a {@link Run}.
+     *
+     * @param step the place of its first step in the round
+     * @param indexes the first position that it will use in each of its legs
+     */
+    record SavedRun(int step, ImmutableLongArray indexes, Run run) implements Held {
+        @Override
+        public List<SavedHold> holds() {
+            List<SavedHold> holds = new ArrayList<>();
+            int legs = indexes.length();
+            for (Use use : run.uses()) {
+                int place = holds.size() / legs;
+                holds.add(new SavedHold(step + place, indexes.get(holds.size() % legs) + place, false, use));
+            }
+            return holds;
+        }
+    }
 
     /**
      * One hold of a prepared share.
      *
-     * @param step the place of its step in the run
+     * @param step the place of its step in the round
      * @param index the position in the lane that it will use
      * @param reason whether the end is only relied upon, so that {@code use} is not applied
      */
-    record SavedHold(int step, long index, boolean reason, Use use) {}
+    record SavedHold(int step, long index, boolean reason, Use use) implements Held {
+        @Override
+        public List<SavedHold> holds() {
+            return List.of(this);
+        }
+    }
 
     /** Applies the first {@code prefix} steps of a prepared share, and drops the share. */
     record Resolve(RoundId round, int prefix) implements Effect {}
@@ -289,7 +345,11 @@ public sealed interface Effect {
      * The committed part of a share that {@code shard} voted for before saving it. It is kept as long as the commit. Its
      * ends are numbered within that shard's fragment.
      */
-    record PrepareCopy(RoundId round, int shard, List<SavedHold> holds) implements Effect {}
+    record PrepareCopy(RoundId round, int shard, List<Held> held) implements Effect {
+        public List<SavedHold> holds() {
+            return Held.singly(held);
+        }
+    }
 
     /** From this round on, its coordinator may commit steps at the port that this log does not have. */
     record Pledge(int end, RoundId round, List<Integer> route) implements Effect {}

@@ -82,10 +82,16 @@ public final class Format {
     static final int NEW_OPAQUE = 2;
     static final int FIRST_EARLIER_VALUE = 3;
 
-    // The optional fields of a use, as bits.
+    // The optional fields of a use or a run, as bits.
     static final int OTHER_STEP = 1;
     static final int FINGERPRINT = 2;
     static final int REFUSAL = 4;
+    static final int SOURCE = 8;
+
+    // The kinds of a share's parts.
+    static final int HELD_USE = 0;
+    static final int HELD_REASON = 1;
+    static final int HELD_RUN = 2;
 
     private Format() {}
 }

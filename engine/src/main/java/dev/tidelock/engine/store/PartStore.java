@@ -319,10 +319,16 @@ public final class PartStore {
     }
 
     private void resolve(Effect.Resolve resolve) {
-        for (Effect.SavedHold held :
-                requireNonNull(prepared.remove(resolve.round())).holds()) {
-            if (held.step() < resolve.prefix() && !held.reason()) {
-                apply(held.use());
+        for (Effect.Held held : requireNonNull(prepared.remove(resolve.round())).held()) {
+            if (held instanceof Effect.SavedRun saved
+                    && saved.step() + saved.run().count() <= resolve.prefix()) {
+                applyRun(saved.run());
+                continue;
+            }
+            for (Effect.SavedHold hold : held.holds()) {
+                if (hold.step() < resolve.prefix() && !hold.reason()) {
+                    apply(hold.use());
+                }
             }
         }
     }

@@ -171,9 +171,10 @@ public final class RecordReader {
     private Effect.Run run() throws IOException {
         lastStep += number();
         int count = small();
-        Effect.Leg source = leg();
+        int fields = small();
+        Effect.Leg source = (fields & Format.SOURCE) == 0 ? null : leg();
         List<Effect.Leg> sinks = list(this::leg);
-        int puts = (small() & Format.FINGERPRINT) == 0 ? 0 : count;
+        int puts = (fields & Format.FINGERPRINT) == 0 ? 0 : count;
         ImmutableLongArray.Builder fingerprints = ImmutableLongArray.builder(puts);
         for (int place = 0; place < puts; place++) {
             fingerprints.add(in.readFixed64());
@@ -200,8 +201,18 @@ public final class RecordReader {
         return new Chunk(HashCode.fromBytes(in.readRawBytes(Format.HASH_BYTES)), small(), small());
     }
 
-    private Effect.SavedHold held() throws IOException {
-        return new Effect.SavedHold(small(), number(), small() != 0, use());
+    private Effect.Held held() throws IOException {
+        int step = small();
+        long indexOrLegs = number();
+        int kind = small();
+        if (kind != Format.HELD_RUN) {
+            return new Effect.SavedHold(step, indexOrLegs, kind == Format.HELD_REASON, use());
+        }
+        ImmutableLongArray.Builder indexes = ImmutableLongArray.builder(Math.toIntExact(indexOrLegs));
+        for (long leg = 0; leg < indexOrLegs; leg++) {
+            indexes.add(number());
+        }
+        return new Effect.SavedRun(step, indexes.build(), run());
     }
 
     private Effect.Use use() throws IOException {

@@ -77,7 +77,10 @@ public final class RecordWriter {
                 number(Format.USE);
                 use(use);
             }
-            case Effect.Run run -> run(run);
+            case Effect.Run run -> {
+                number(Format.RUN);
+                run(run);
+            }
             case Effect.TakeSealed take -> take(take);
             case Effect.SealOutcomes seal -> {
                 numbers(Format.SEAL_OUTCOMES, seal.end(), seal.lane(), seal.count());
@@ -171,7 +174,7 @@ public final class RecordWriter {
             case Effect.PrepareCopy copy -> {
                 round(Format.PREPARE_COPY, copy.round());
                 numbers(copy.shard());
-                holds(copy.holds());
+                share(copy.held());
             }
             case Effect.Pledge pledge -> {
                 round(Format.PLEDGE, pledge.round());
@@ -233,13 +236,17 @@ public final class RecordWriter {
     }
 
     private void run(Effect.Run run) throws IOException {
-        numbers(Format.RUN, run.firstStep() - lastStep, run.count());
+        numbers(run.firstStep() - lastStep, run.count());
         lastStep = run.firstStep();
-        numbers(run.source().end(), run.source().lane(), run.sinks().size());
+        Effect.Leg source = run.source();
+        number((source == null ? 0 : Format.SOURCE) | (run.fingerprints().isEmpty() ? 0 : Format.FINGERPRINT));
+        if (source != null) {
+            numbers(source.end(), source.lane());
+        }
+        number(run.sinks().size());
         for (Effect.Leg sink : run.sinks()) {
             numbers(sink.end(), sink.lane());
         }
-        number(run.fingerprints().isEmpty() ? 0 : Format.FINGERPRINT);
         for (int place = 0; place < run.fingerprints().length(); place++) {
             out.writeFixed64NoTag(run.fingerprints().get(place));
         }
@@ -289,14 +296,23 @@ public final class RecordWriter {
     private void prepare(Effect.Prepare prepare) throws IOException {
         round(Format.PREPARE, prepare.round());
         route(prepare.route());
-        holds(prepare.holds());
+        share(prepare.held());
     }
 
-    private void holds(List<Effect.SavedHold> holds) throws IOException {
-        numbers(holds.size());
-        for (Effect.SavedHold held : holds) {
-            numbers(held.step(), held.index(), held.reason() ? 1 : 0);
-            use(held.use());
+    private void share(List<Effect.Held> share) throws IOException {
+        number(share.size());
+        for (Effect.Held held : share) {
+            switch (held) {
+                case Effect.SavedHold hold -> {
+                    numbers(hold.step(), hold.index(), hold.reason() ? Format.HELD_REASON : Format.HELD_USE);
+                    use(hold.use());
+                }
+                case Effect.SavedRun saved -> {
+                    numbers(saved.step(), saved.indexes().length(), Format.HELD_RUN);
+                    numbers(saved.indexes().toArray());
+                    run(saved.run());
+                }
+            }
         }
     }
 

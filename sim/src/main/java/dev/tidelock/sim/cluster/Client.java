@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,22 @@ final class Client {
     void burst(int operations) {
         trickles = false;
         stream(operations);
+    }
+
+    /** Sends the last of a burst through a second session, which soon closes, and repeats them later. So a round may end inside a run. */
+    void burstAndFalter(int steady, int faltering) {
+        if (main == null || resuming || unsettled.size() >= window) {
+            return;
+        }
+        Connection first = main;
+        IntStream.range(0, steady).forEach(_ -> send(first, newOperation()));
+        IntStream.range(0, faltering).forEach(_ -> newOperation());
+        open().ifPresent(second -> world.clock.after(random.nextLong(THINK_NANOS / 4), () -> drop(second, 0, true)));
+        world.clock.after(THINK_NANOS, () -> {
+            if (main == first && !resuming) {
+                unsettled.stream().filter(seq -> !first.awaits(seq)).forEach(seq -> send(first, seq));
+            }
+        });
     }
 
     void disconnect() {
@@ -277,9 +294,7 @@ final class Client {
         world.clock.after(random.nextLong(THINK_NANOS * Math.max(1, world.pace.scale() / 10)), () -> {
             while (operationsLeft > 0 && unsettled.size() < window) {
                 operationsLeft--;
-                long seq = nextSeq++;
-                unsettled.add(seq);
-                drawItem(seq);
+                long seq = newOperation();
                 if (main != null && !resuming) {
                     send(main, seq);
                 }
@@ -289,6 +304,12 @@ final class Client {
                 }
             }
         });
+    }
+
+    private long newOperation() {
+        unsettled.add(nextSeq);
+        drawItem(nextSeq);
+        return nextSeq++;
     }
 
     private void drawItem(long seq) {

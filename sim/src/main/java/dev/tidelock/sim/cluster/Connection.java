@@ -108,6 +108,10 @@ final class Connection implements Caller {
         });
     }
 
+    boolean awaits(long seq) {
+        return calls.containsKey(seq);
+    }
+
     void cancel() {
         ask(open -> {
             world.vigil.givenUp(this);

@@ -105,14 +105,34 @@ record Scenario(Connector connector, Plan plan) {
             compile("(near, a, b, out) { fifo<64>(near, out) sync(a, m) sync(b, m) sync(m, out) }"),
             Map.of("m", 0, "near", 1, "out", 1, "a", 2, "b", 3));
 
-    /** Uncut regions whose steps leave no choice, so that they fire in runs. Some have split buffers between them. */
+    /** Regions whose steps leave no choice, so that they fire in runs. Some are cut, and some have split buffers between them. */
     private static final List<Scenario> STRAIGHT = List.of(
             placed(compile("(in, x, y) { sync(in, x) sync(in, y) }"), Map.of("in", 1)),
             placed(compile("(in, x, w) { sync(in, x) fifo<8>(in, w) }"), Map.of("in", 1, "w", 1)),
             placed(compile("(in, x, w) { sync(in, x) fifo<8>(in, w) }"), Map.of("in", 0, "w", 1)),
             placed(compile("(in, x, y) { fifo<6>(in, x) fifo<9>(in, y) }"), Map.of("in", 0, "x", 0, "y", 1)),
             placed(compile("(a, b, out) { fifo<7>(a, out) sync(b, out) }"), Map.of("a", 0, "out", 1)),
-            placed(LONG.get(1), Map.of("in", 0, "out", 1)));
+            placed(LONG.get(1), Map.of("in", 0, "out", 1)),
+            placed(compile("(in, x, y) { sync(in, x) sync(in, y) }"), Map.of("in", 0, "x", 1, "y", 2)),
+            placed(
+                    compile("(in, x, y) { sync(in, m) sync(m, x) sync(m, y) }"),
+                    Map.of("in", 1, "m", 0, "x", 0, "y", 2)),
+            placed(
+                    compile("(in, x, y, w) { sync(in, x) sync(in, y) fifo<8>(in, w) }"),
+                    Map.of("in", 0, "x", 0, "y", 1, "w", 0)),
+            placed(
+                    compile("(in, x, w) { sync(in, x) sync(in, m) fifo<8>(m, w) }"),
+                    Map.of("in", 0, "x", 1, "m", 1, "w", 1)),
+            placed(
+                    compile("(in, x, y) { fifo<9>(in, m) sync(m, x) sync(m, y) }"),
+                    Map.of("in", 1, "m", 1, "x", 0, "y", 1)),
+            placed(compile("(a, b, out) { sync(a, out) sync(b, out) }"), Map.of("a", 1, "b", 2, "out", 0)),
+            placed(
+                    compile("(a, b, x, y) { sync(a, x) sync(b, x) sync(b, y) }"),
+                    Map.of("a", 0, "b", 0, "x", 1, "y", 2)),
+            placed(
+                    compile("(a, b, x, y) { sync(a, m) sync(b, m) sync(m, h) sync(h, n) sync(n, x) sync(n, y) }"),
+                    Map.of("a", 1, "b", 1, "m", 1, "h", 0, "n", 2, "x", 2, "y", 2)));
 
     static Scenario drawStraight(SplittableRandom random) {
         return STRAIGHT.get(random.nextInt(STRAIGHT.size()));

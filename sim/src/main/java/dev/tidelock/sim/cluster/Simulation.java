@@ -276,15 +276,23 @@ public final class Simulation {
         if (scenario.isStream()) {
             world.clients.forEach(client -> client.stream(60));
         } else if (scenario.isStraight()) {
-            for (Client client : world.clients) {
-                random.longs(3, 0, SECOND / 2).forEach(delay -> world.clock.after(delay, () -> client.burst(8)));
-            }
+            random.longs(4, 0, SECOND / 2).forEach(delay -> world.clock.after(delay, this::issueBursts));
         } else if (scenario.isBroadcast()) {
             for (Client client : world.clients) {
                 random.longs(4, 0, SECOND).forEach(delay -> world.clock.after(delay, () -> client.issue(1)));
             }
         } else {
             issueOperations(12);
+        }
+    }
+
+    private void issueBursts() {
+        for (Client client : world.clients) {
+            if (random.nextInt(3) == 0) {
+                client.burstAndFalter(random.nextInt(1, 5), random.nextInt(1, 6));
+            } else {
+                client.burst(random.nextInt(16));
+            }
         }
     }
 

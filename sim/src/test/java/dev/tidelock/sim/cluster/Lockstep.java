@@ -193,8 +193,9 @@ final class Lockstep {
                 UnaryOperator.identity());
     }
 
-    static Lockstep onOneShard(Connector connector, Settings settings) {
-        return new Lockstep(Scenario.placed(connector, Map.of()).plan().with(settings), UnaryOperator.identity());
+    static Lockstep of(Connector connector, String placement, Settings settings) {
+        return new Lockstep(
+                Scenario.placed(connector, parse(placement)).plan().with(settings), UnaryOperator.identity());
     }
 
     /** As release 0.1 stored it. */

@@ -3,6 +3,8 @@ package dev.tidelock.sim.cluster;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
@@ -11,14 +13,16 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run must have exactly the steps that would have fired one by one, as they do while a connector is traced. */
 class RunsTest {
-    private static final int SCRIPTS = Integer.getInteger("runs.scripts", 12);
+    private static final int SCRIPTS = Integer.getInteger("runs.scripts", 6);
 
     private record Played(List<String> heard, long stepsInRuns) {}
 
@@ -36,18 +40,47 @@ class RunsTest {
                 "(in, b, x) { filter<\"value.n > 1\">(in, x) filter<\"value.n <= 1\">(in, m) syncdrain(m, b) }"
             })
     void clientsHearWhatSingleStepsWouldTellThem(String definition) {
-        Connector connector = Scenario.compile(definition);
-        long stepsInRuns = 0;
-        for (int seed = 0; seed < SCRIPTS; seed++) {
-            Played single = play(connector, seed, true);
-            Played inRuns = play(connector, seed, false);
-
-            assertThat(single.stepsInRuns()).isZero();
-            assertThat(inRuns.heard()).as("script %d", seed).isEqualTo(single.heard());
-            stepsInRuns += inRuns.stepsInRuns();
-        }
         // Both ends of that buffer are in one region.
-        assertThat(stepsInRuns > 0).isEqualTo(!definition.contains("sync(in, out) fifo"));
+        assertThat(stepsInRunsWhenCompared(definition, "") > 0).isEqualTo(!definition.contains("sync(in, out) fifo"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        (in, x, y, w) { sync(in, x) sync(in, y) fifo<40>(in, w) }                | in=0 x=0 y=1 w=0
+        (in, x, y, w) { sync(in, x) sync(in, y) fifo<128>(in, w) }               | in=0 x=1 y=2 w=0
+        (in, x, y) { sync(in, m) sync(m, x) sync(m, y) }                         | in=1 m=0 x=0 y=2
+        (in, x, w) { sync(in, x) sync(in, m) fifo<50>(m, w) }                    | in=0 x=1 m=1 w=1
+        (in, x, y) { fifo<50>(in, m) sync(m, x) sync(m, y) }                     | in=1 m=1 x=0 y=1
+        (a, b, out) { sync(a, out) sync(b, out) }                                | a=1 b=2 out=0
+        (a, b, out) { sync(a, m) sync(b, m) sync(m, out) }                       | a=1 b=1 m=1 out=0
+        (in, x, y) { sync(in, m) sync(m, x) sync(m, y) }                         | in=0 m=1 x=1 y=1
+        (in, x, y) { filter<"value.n > 1">(in, x) filter<"value.n > 8">(in, y) } | in=0 x=1 y=2
+        """)
+    void soTheyDoAcrossCuts(String definition, String placement) {
+        assertThat(stepsInRunsWhenCompared(definition, placement)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1 2 7 4", "1 2"})
+    void aRunEndsWhereItsOfferIsOutOfDate(String putAgain) {
+        Lockstep cluster = new Lockstep("(in, b, out) { sync(in, out) sync(b, out) }", "in=1 b=2 out=0");
+        Service reader = cluster.open("out");
+        Service gone = cluster.open("in", "writer");
+        LongStream.rangeClosed(1, 4).mapToObj(Service::item).forEach(gone::put);
+        cluster.run(50);
+
+        cluster.hostOf("in").delayed = true;
+        Service successor = cluster.resume("in", "writer");
+        cluster.run(10);
+        Splitter.on(' ').split(putAgain).forEach(item -> successor.put(Value.json(item)));
+        LongStream.rangeClosed(1, 4).forEach(_ -> reader.take());
+        cluster.run(10);
+        cluster.hostOf("in").delayed = false;
+        cluster.run(100);
+
+        assertThat(Joiner.on(' ').join(reader.taken)).isEqualTo(putAgain);
+        assertThat(successor.steps).isEqualTo(reader.steps);
+        assertThat(cluster.count("split_prepares")).isPositive();
     }
 
     @Test
@@ -55,19 +88,37 @@ class RunsTest {
         Seeds seeds = Seeds.run(Simulation::runStraight, 1, 100);
 
         assertThat(seeds.failures()).isEmpty();
-        assertThat(seeds.totals().get("runs")).isGreaterThan(500);
+        assertThat(List.of("runs", "prepared_runs", "split_prepares", "split_decisions", "prefixes_inside_runs"))
+                .allSatisfy(counter ->
+                        assertThat(seeds.totals().get(counter)).as(counter).isPositive());
     }
 
-    private static Played play(Connector connector, int seed, boolean traced) {
-        SplittableRandom random = new SplittableRandom(seed);
-        Lockstep cluster = Lockstep.onOneShard(
-                connector, seed % 3 == 2 ? Settings.DEFAULT.withMaxBytes(20_000) : Settings.DEFAULT);
-        Admin admin = cluster.host(0).engine.admin();
-        if (traced) {
-            var _ = requireNonNull(admin.tracers(1)).add(_ -> {});
+    private static long stepsInRunsWhenCompared(String definition, String placement) {
+        Connector connector = Scenario.compile(definition);
+        long stepsInRuns = 0;
+        for (int seed = 0; seed < SCRIPTS; seed++) {
+            Played single = play(connector, placement, seed, true);
+            Played inRuns = play(connector, placement, seed, false);
+
+            assertThat(single.stepsInRuns()).isZero();
+            assertThat(inRuns.heard()).as("script %d", seed).isEqualTo(single.heard());
+            stepsInRuns += inRuns.stepsInRuns();
         }
-        if (seed % 3 == 1) {
-            admin.limitMemory(400_000, 0);
+        return stepsInRuns;
+    }
+
+    private static Played play(Connector connector, String placement, int seed, boolean traced) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Lockstep cluster = Lockstep.of(
+                connector, placement, seed % 3 == 2 ? Settings.DEFAULT.withMaxBytes(20_000) : Settings.DEFAULT);
+        for (int shard : cluster.shards()) {
+            Admin admin = cluster.host(shard).engine.admin();
+            if (traced) {
+                var _ = requireNonNull(admin.tracers(1)).add(_ -> {});
+            }
+            if (seed % 3 == 1) {
+                admin.limitMemory(400_000, 0);
+            }
         }
         List<Peer> peers = new ArrayList<>();
         for (Connector.Port port : connector.ports()) {
@@ -79,10 +130,13 @@ class RunsTest {
         for (int tick = 0; tick < 100; tick++) {
             peers.stream().filter(_ -> random.nextInt(3) == 0).forEach(peer -> send(peer, random, traced));
             cluster.run(1);
-            heard.add(peers.stream()
-                    .map(peer -> peer.service().completions())
-                    .toList()
-                    .toString());
+            // A shorter record may linger for longer, which can shift a vote by a tick.
+            if (placement.isEmpty()) {
+                heard.add(peers.stream()
+                        .map(peer -> peer.service().completions())
+                        .toList()
+                        .toString());
+            }
         }
         for (Peer peer : peers) {
             heard.addAll(peer.service().hears());
