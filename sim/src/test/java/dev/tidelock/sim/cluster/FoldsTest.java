@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.Session;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -81,6 +82,49 @@ class FoldsTest {
     }
 
     @Test
+    void anItemThatOnlyOneOfItsWaysDropsIsOffered() {
+        Lockstep cluster = new Lockstep(
+                "(a, near, c, d, out) { filter<\"value > 5\">(a, near) filter<\"value > 1\">(a, g) sync(g, out) sync(c, out) sync(d, out) }",
+                "a=1 g=1 near=1 c=2 d=3 out=0");
+        Service writer = cluster.open("a");
+        items(LongStream.of(2, 0, 3)).forEach(writer::put);
+        cluster.run(50);
+        Service reader = cluster.open("out");
+        cluster.run(100, () -> reader.keepOpen(3));
+
+        assertThat(reader.taken).isEqualTo(items(LongStream.of(2, 3)));
+        assertThat(cluster.count("withheld_items")).isOne();
+    }
+
+    @Test
+    void aTransformedPutCanBeRepeated() {
+        Lockstep cluster = new Lockstep(MEASURE, SIEVE_PLACES);
+        Service writer = cluster.open("a");
+        cluster.open("out").take();
+        writer.put(Value.json("[0]"));
+        assertThat(writer.hears()).containsExactly("1 completed");
+
+        writer.session.put(1, Value.json("[0]"), Session.NO_TIMEOUT);
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void noRoundCountsOnATakeThatHasHadItsVerdict() {
+        Lockstep cluster = new Lockstep(SPRAY, SPRAY_PLACES);
+        Service poller = cluster.open("x");
+        Service writer = cluster.open("in");
+        cluster.open("y").take();
+        cluster.spread(100);
+        poller.poll(0);
+        cluster.runUntil(200, () -> cluster.count("verdicts") == 1);
+        writer.put(Service.item(1));
+        cluster.run(500);
+
+        assertThat(poller.refusals()).isOne();
+        assertThat(cluster.count("rounds")).isZero();
+    }
+
+    @Test
     void onlyATransformersResultCrossesTheCut() {
         Lockstep cluster = new Lockstep(MEASURE, SIEVE_PLACES);
         Service writer = cluster.open("a");
@@ -124,6 +168,10 @@ class FoldsTest {
         writers.forEach(writer -> IntStream.range(0, 3).forEach(_ -> writer.put(Loads.text(2000))));
         cluster.run(200);
         assertThat(cluster.host(0).receivedBytes).isBetween(200_000L, 4L << 20);
+
+        Service hasty = cluster.open("a");
+        hasty.session.put(1, Loads.text(5), 0);
+        assertThat(hasty.hears()).containsExactly("1 refused");
 
         Service reader = cluster.open("out");
         cluster.run(1000, () -> reader.keepOpen(4));
