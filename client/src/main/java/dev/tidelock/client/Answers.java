@@ -4,6 +4,7 @@ import dev.tidelock.client.News.Failure;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.Window.Slot;
 import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,11 @@ final class Answers {
             return false;
         }
         if (answer.hasRejected()) {
-            TidelockException error = TidelockException.of(answer.getRejected());
-            if (error.code() != Code.TOO_MANY) {
-                reject(seq, error, nowNanos);
+            if (answer.getRejected().getCode() != Error.Code.TOO_MANY) {
+                reject(seq, TidelockException.of(answer.getRejected()), nowNanos);
                 return false;
             }
+            window.turnedAway(slot);
         } else if (slot.overdueNanos(nowNanos) >= 0) {
             tellUnknown(seq, slot, answer.getUnknown());
         }

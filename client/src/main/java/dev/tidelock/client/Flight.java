@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  * <p>A put that queues in a server is copied there by every collection, so a long queue slows the server that has to
  * clear it. The limit therefore doubles in each round trip while answers are prompt, and halves while they are late.
  * The rest of the queue stays in the client, where it holds the caller back.
+ *
+ * <p>Thousands of sessions overfill a shard even with {@link #LEAST_BYTES} each. So a put that it has no room for cuts the limit
+ * to what it has accepted, and is sent again only when that has room.
  */
 final class Flight {
     /** Answers are also late for reasons that a shorter queue does not cure, and a writer must then still keep up. */
@@ -21,8 +24,12 @@ final class Flight {
     /** What a server holds for a put besides its value. */
     private static final int BYTES_PER_PUT = 64;
 
+    /** A limit that has been cut grows by one part in so many for each round trip with late answers. */
+    private static final int REGROWTH_PARTS = 32;
+
     private long limitBytes = FIRST_BYTES;
     private long bytes;
+    private long turnedAwayBytes;
     private long fastestNanos = Long.MAX_VALUE;
 
     long limitBytes() {
@@ -46,15 +53,24 @@ final class Flight {
         bytes -= weight(value);
     }
 
+    /** The cluster has no room for a put that is in flight. */
+    void turnedAway(Payload value) {
+        settled(value);
+        turnedAwayBytes += weight(value);
+        limitBytes = Math.max(1, Math.min(limitBytes, bytes));
+    }
+
     /** Learns from a response, which found {@code bytesBefore} in flight and the oldest put sent that long ago. */
     void answered(long bytesBefore, long waitedNanos) {
-        long settledBytes = bytesBefore - bytes;
+        long settledBytes = bytesBefore - bytes - turnedAwayBytes;
+        turnedAwayBytes = 0;
         if (settledBytes == 0) {
             return;
         }
         fastestNanos = Math.min(fastestNanos, waitedNanos);
         if (waitedNanos - fastestNanos > QUEUEING_NANOS) {
-            limitBytes = Math.max(LEAST_BYTES, limitBytes - settledBytes / 2);
+            long leastBytes = Math.min(LEAST_BYTES, limitBytes + settledBytes / REGROWTH_PARTS);
+            limitBytes = Math.max(leastBytes, limitBytes - settledBytes / 2);
         } else if (bytesBefore >= limitBytes / 2) {
             limitBytes += settledBytes;
         }

@@ -186,6 +186,14 @@ final class Window {
         sendFrom = Math.min(sendFrom, next);
     }
 
+    /** The cluster has no room for it now. */
+    void turnedAway(Slot slot) {
+        if (slot.inFlight && slot.value != null) {
+            slot.inFlight = false;
+            flight.turnedAway(slot.value);
+        }
+    }
+
     void sendAgain(long seq) {
         Slot slot = slot(seq);
         if (!slot.settled && !slot.unsent) {
@@ -241,9 +249,9 @@ final class Window {
         return count;
     }
 
-    /** A repeat always goes, as later puts wait for it. So does a put whose time is up, since only a server refuses. */
+    /** The first put and those in flight always go, as later puts wait for them. So does one whose time is up, since only a server refuses. */
     private boolean isHeldBack(Slot slot, long nowNanos) {
-        return flight.isFull() && !slot.inFlight && slot.overdueNanos(nowNanos) < 0;
+        return flight.isFull() && !slot.inFlight && slot != slot(first) && slot.overdueNanos(nowNanos) < 0;
     }
 
     private static void addRun(

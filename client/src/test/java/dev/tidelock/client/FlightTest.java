@@ -2,6 +2,7 @@ package dev.tidelock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Puts;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,36 @@ class FlightTest extends ClientFixture {
                 .map(value -> writer.putAsync(value, Duration.ofMillis(300)))
                 .toList();
         assertThat(timed).allMatch(put -> put.join() instanceof Outcome.Refused);
+    }
+
+    @Test
+    void aShardWithNoRoomIsSentOnlyTheFirstPutAgain() throws InterruptedException {
+        cluster.rejectPuts(value -> Error.Code.TOO_MANY);
+        List<CompletableFuture<Outcome>> puts = putAll(connection.writer("wire/in"), MANY);
+        while (sentRuns().filter(run -> run.getFirstSeq() == 1).count() < 5) {
+            Thread.sleep(5);
+        }
+        assertThat(sentRuns().mapToInt(Puts::getValuesCount).sum()).isLessThan(2 * FIRST_PUTS);
+
+        cluster.rejectPuts(value -> null);
+        PortReader reader = connection.reader("wire/out");
+        MANY.forEach(unused -> reader.acknowledge(reader.take().seq()));
+        assertAllComplete(puts);
+    }
+
+    @Test
+    void aLimitThatWasCutGrowsBackEvenIfAnswersStayLate() {
+        roundTrip(FAST_NANOS);
+        flight.sent(VALUE);
+        long bytes = flight.bytes();
+        flight.turnedAway(VALUE);
+        flight.answered(bytes, FAST_NANOS);
+        assertThat(flight.limitBytes()).isOne();
+
+        for (int trips = 0; trips < 200; trips++) {
+            roundTrip(2 * Flight.QUEUEING_NANOS);
+        }
+        assertThat(flight.limitBytes()).isEqualTo(Flight.LEAST_BYTES);
     }
 
     private void roundTrip(long waitedNanos) {
