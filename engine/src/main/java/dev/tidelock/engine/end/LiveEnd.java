@@ -55,6 +55,9 @@ public abstract class LiveEnd {
 
     public int reserved;
 
+    /** The lanes that have something free. */
+    public int freeLanes;
+
     /** Undecided rounds that will take room here, though they have given up their reservations. */
     public int unreserved;
 
@@ -348,6 +351,7 @@ public abstract class LiveEnd {
 
     void list(Lane lane, long since) {
         chosen = null;
+        freeLanes++;
         lane.since = since;
         lane.freeSince = Math.min(lane.freeSince, since);
 
@@ -371,6 +375,7 @@ public abstract class LiveEnd {
     }
 
     void unlist(Lane lane) {
+        freeLanes--;
         chosen = null;
         if (lane.previous == null) {
             first = lane.next;

@@ -30,6 +30,9 @@ final class Offers {
     private static final int AMPLE_ROOM = 32;
     private static final long BYTES_PER_LANE = 4L << 20;
 
+    /** An end's waiting lanes share this, beyond their first items. Rounds carry no more, and the rest would only burden the parent. */
+    private static final long BYTES_PER_END = 8L << 20;
+
     /** The rest goes in further offers, so that a frame is never much larger than its largest item or sketch. */
     private static final long BYTES_PER_OFFER = 1L << 20;
 
@@ -267,9 +270,10 @@ final class Offers {
             lane.offered = limit;
             return offer.setLimit(limit).setMore(lane.end.kind() == End.Kind.TAKE && lane.hasMore());
         }
+        long windowBytes = Math.min(BYTES_PER_LANE, BYTES_PER_END / Math.max(1, lane.end.freeLanes));
         long next = Math.clamp(lane.offered, position, limit);
         while (next < Math.min(limit, position + ITEMS_PER_LANE)
-                && Windows.admits(next - position, lane.item(next), BYTES_PER_LANE)) {
+                && Windows.admits(next - position, lane.item(next), windowBytes)) {
             if (offerBytes >= BYTES_PER_OFFER || !linkHasRoom) {
                 cutShort.add(lane);
                 break;

@@ -47,6 +47,11 @@ class FoldsTest {
     }
 
     @Test
+    void aHubMirrorsNoMoreOfABacklogWithTenTimesTheWriters() {
+        assertThat(bytesOfferedBehindBlockedHub(200)).isLessThan(bytesOfferedBehindBlockedHub(20) * 3 / 2);
+    }
+
+    @Test
     void anItemThatAFilterDropsCrossesNoCut() {
         Lockstep cluster = new Lockstep(SIEVE, SIEVE_PLACES);
         Service writer = cluster.open("b");
@@ -395,6 +400,17 @@ class FoldsTest {
         cluster.elect(0);
         cluster.run(500);
         assertThat(cluster.host(0).receivedBytes).isPositive();
+        return cluster.host(0).receivedBytes;
+    }
+
+    private static long bytesOfferedBehindBlockedHub(int writers) {
+        Lockstep cluster = new Hub(Hub.Shape.DELTA, 2, writers).cluster;
+        Value item = Loads.text(10_000);
+        for (int port = 1; port <= writers; port++) {
+            Service writer = cluster.open("p[1][" + port + "]", "blocked");
+            IntStream.range(0, 50).forEach(_ -> writer.put(item));
+        }
+        cluster.run(100);
         return cluster.host(0).receivedBytes;
     }
 
