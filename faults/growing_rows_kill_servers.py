@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Groups and jobs that began small grow by large items: the second of three partners, errors, or results that wait
-behind a failed job of their key. Their writer may be held back until there is room, but no server dies."""
+behind a failed job of their key. Together they outgrow the heap, yet all get in, are listed by key and leave."""
 
 import json
 from collections.abc import Iterable
 
-from cluster import Cluster, Json, Verdict, options, run
+from cluster import Cluster, Json, Verdict, options, require, run
 
 BODY = """(a[1..3], all, late, in, work, result, out, failed) {
   join<"value.key", "1h", 10000>(a[1..3], all, late)
@@ -33,25 +33,27 @@ def case() -> Verdict:
         elif args.by == "errors":
             put("in", ({"key": key} for key in numbers))
             tickets = list(map(ticket, numbers))
-            port, large = "g/result", ({"ticket": each, "error": LOAD, "retryMs": 600_000} for each in tickets)
+            port, large = "g/result", ({"ticket": each, "error": LOAD} for each in tickets)
         else:
             put("in", ({"key": 0} for _ in numbers))
             put("result", [{"ticket": ticket(1), "error": "no"}])
             port, large = "g/result", ({"ticket": ticket(seq), "value": LOAD} for seq in numbers[1:])
         for seq, value in enumerate(large, 1):
             if not (answer := c.put(port, "writer", seq, value, done=seq - 1, timeoutMs=3000)).ok:
-                break
-        c.explain_deaths()
-        if answer.ok or c.dead():
-            return answer.ok, f"put {seq} is {answer.outcome}; {c.dead()} servers died"
+                c.explain_deaths()
+                return False, f"put {seq} is {answer.outcome}; {c.dead()} servers died"
+        listed = c.cli("inspect", "g", "--key", "0" if args.by == "results" else "99", "--json").check()
+        require(LOAD in listed.out, "inspect does not list the item")
         if args.by == "partners":
-            put("a[3]", ({"key": key} for key in range(1, seq)))
-            went_on = len(c.drain("g/all")[0]) == seq - 1 and c.put(port, "writer", seq + 1, value).ok
+            put("a[3]", ({"key": key} for key in reversed(numbers)))
+        elif args.by == "errors":
+            put("result", [{"ticket": ticket(args.count + seq), "error": "no"} for seq in numbers])
         else:
-            went_on = c.take("g/failed", "reader", 1).ok and len(c.drain("g/out")[0]) == seq - 1
-            went_on = went_on and ticket(seq + 2) is not None
+            c.take("g/failed", "reader", 1).check()
+        port = {"partners": "g/all", "errors": "g/failed", "results": "g/out"}[args.by]
+        whole = sum(LOAD in json.dumps(c.take(port, "r", n, done=n - 1).value) for n in range(1, seq + 1))
         c.explain_deaths()
-        return went_on, f"put {seq} was held back, and all went on afterwards: {went_on}"
+        return whole == seq and not c.dead(), f"{whole} of {seq} large items have left"
 
 
 if __name__ == "__main__":

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A `delay` and a `jobs` hold more than the servers' heaps, and a `join` has open groups. The jobs of one key come
+"""A `delay`, a `join` and a `jobs` hold far more than the servers' heaps. The jobs of one key come
 first, and work is found behind them. All of it outlives a move, a change, a crash of every server and a backup."""
 
 import json
+import random
 from collections.abc import Iterable
 
 from cluster import Cluster, Json, Verdict, options, require, run, say, until
@@ -12,7 +13,7 @@ BODY = """(a, b, in[1..2], both, late, job, work, result, out, failed) {
   join<"value.n", "1h", 1000000>(in[1..2], both, late)
   jobs<"value.key", "1h", 3, 1000000>(job, work, result, out, failed)
 }"""
-BLOCKED, FREE, GROUPS = 25_000, 500, 2_000
+BLOCKED, FREE, GROUPS = 25_000, 500, 10_000
 
 
 def case() -> Verdict:
@@ -34,7 +35,7 @@ def case() -> Verdict:
         old.deploy("all", BODY.replace("TIME", "1h"))
         put(old, "a", map(item, range(BLOCKED)))
         put(old, "job", map(item, range(BLOCKED + FREE)))
-        put(old, "in[1]", ({"n": number} for number in range(GROUPS)))
+        put(old, "in[1]", map(item, range(GROUPS)))
         leases = take(old, "work", 1 + FREE)
         checks = {"work": [lease["job"] for lease in leases] == [item(0), *map(item, range(BLOCKED, BLOCKED + FREE))]}
         checks["wait"] = old.take("all/b", "early", 1, timeoutMs=0).status == 409
@@ -46,10 +47,11 @@ def case() -> Verdict:
         old.cli("backup", old.root / "backup").check()
         new.cli("restore", old.root / "backup").check()
         put(new, "result", ({"ticket": lease["ticket"], "value": 0} for lease in leases))
-        put(new, "in[2]", ({"n": number} for number in range(GROUPS)))
+        order = random.Random(1).sample(range(GROUPS), GROUPS)
+        put(new, "in[2]", ({"n": number} for number in order))
         checks["out"] = [end["job"] for end in take(new, "out", len(leases))] == [lease["job"] for lease in leases]
         checks["next"] = [lease["job"] for lease in take(new, "work", 1)] == [item(1)]
-        checks["both"] = take(new, "both", GROUPS) == [{"key": n, "items": [{"n": n}] * 2} for n in range(GROUPS)]
+        checks["both"] = take(new, "both", GROUPS) == [{"key": n, "items": [item(n), {"n": n}]} for n in order]
         checks["b"] = take(new, "b", BLOCKED) == list(map(item, range(BLOCKED)))
         checks["alive"] = old.dead() + new.dead() == 0
     return all(checks.values()), f"wrong: {[name for name, right in checks.items() if not right]}"

@@ -32,12 +32,14 @@ final class ItemShape {
     /** How many values the field {@code key} takes in turn, or 0 if items have none. */
     final int keys;
 
+    private final int firstKey;
     private final int[] sizes;
     private final List<Value> combinations = new ArrayList<>();
     /** For each combination, everything before the padding. */
     private final byte[][] heads;
 
-    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields, int keys) {
+    ItemShape(List<Integer> sizes, Map<String, List<JsonNode>> fields, int keys, int firstKey) {
+        this.firstKey = firstKey;
         this.keys = keys;
         this.sizes = sizes.stream().mapToInt(Integer::intValue).toArray();
         heads = new byte[fields.values().stream().mapToInt(List::size).reduce(1, (a, b) -> a * b)][];
@@ -85,7 +87,7 @@ final class ItemShape {
     /** Gives the item of that number its key. */
     void setKey(byte[] item, long number) {
         int at = KEY_END;
-        for (long rest = number % keys; rest > 0; rest /= 10) {
+        for (long rest = (firstKey + number) % keys; rest > 0; rest /= 10) {
             item[--at] = (byte) ('0' + rest % 10);
         }
     }

@@ -39,6 +39,9 @@ final class Reader {
     /** The takes below this were cancelled by the reader itself, so their refusals say nothing of the cluster. */
     private long cancelledBelow;
 
+    /** The jobs of a worker whose results have not settled. They count towards its window. */
+    private int unfinished;
+
     private long completedInBurst;
     private long lastIdentity = Long.MIN_VALUE;
     private boolean active = true;
@@ -131,7 +134,7 @@ final class Reader {
     }
 
     private void grant(long nowNanos) {
-        int wanted = appetite.wanted(outstanding, nowNanos);
+        int wanted = appetite.wanted(outstanding + (entry.handler() == null ? 0 : unfinished), nowNanos);
         int count = wanted > 0 && active ? Math.min(wanted, port.room()) : 0;
         if (count > 0) {
             outstanding += count;
@@ -226,7 +229,9 @@ final class Reader {
                     if (relay == null || cancelledBelow == Long.MAX_VALUE) {
                         port.acknowledge(seq);
                     } else {
+                        unfinished++;
                         relay.pass(completed.item(), nowNanos, () -> {
+                            unfinished--;
                             port.acknowledge(seq);
                             grant(timeline.now());
                         });

@@ -32,10 +32,11 @@ final class WorkloadFile {
     private static final int MAX_CLIENTS = 100_000;
     private static final int MAX_RATE = 1_000_000_000;
     private static final int MAX_MILLIS = 86_400_000;
+    private static final int DEFAULT_CONCURRENCY = 1024;
     private static final int DEFAULT_BYTES = 128;
     private static final List<String> COMMON_KEYS = List.of("clients", "window", "site", "timeoutMs", "burst");
     private static final Map<Role, List<String>> OWN_KEYS = Map.of(
-            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys"),
+            Role.PUT, List.of("put", "share", "zipf", "bytes", "fields", "keys", "firstKey"),
             Role.TAKE, List.of("take", "rate"),
             Role.RELAY, List.of("relay", "to", "rate"),
             Role.WORK, List.of("work", "to", "rate", "fails", "abandons"));
@@ -128,7 +129,11 @@ final class WorkloadFile {
                 ports,
                 clients,
                 optional(keys, "share", WorkloadFile::positive, 0.0),
-                optional(keys, "window", value -> value.integer(1, SessionOptions.MAX_WINDOW), 0),
+                optional(
+                        keys,
+                        "window",
+                        value -> value.integer(1, SessionOptions.MAX_WINDOW),
+                        role == Role.WORK ? DEFAULT_CONCURRENCY : 0),
                 optional(keys, "zipf", value -> value.number(0, 100), 0.0),
                 optional(keys, "rate", WorkloadFile::positive, 0.0),
                 shape(keys),
@@ -204,7 +209,11 @@ final class WorkloadFile {
                 throw choices.fault("the fields may have at most " + ItemShape.MAX_COMBINATIONS + " combinations");
             }
         }
-        return new ItemShape(sizes, fields, optional(keys, "keys", value -> value.integer(1, Integer.MAX_VALUE), 0));
+        return new ItemShape(
+                sizes,
+                fields,
+                optional(keys, "keys", value -> value.integer(1, Integer.MAX_VALUE), 0),
+                optional(keys, "firstKey", value -> value.integer(0, Integer.MAX_VALUE), 0));
     }
 
     private static Burst burst(Yaml yaml) {

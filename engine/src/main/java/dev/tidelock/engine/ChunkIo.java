@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -41,4 +42,33 @@ public interface ChunkIo {
 
     /** Gives all of the chunk's items, checked against its hash. */
     void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed);
+
+    /** Gives some items, at least one. A host that can read them without the rest of their chunks overrides this. */
+    default void readItems(List<Place> places, Consumer<List<Value>> loaded, Runnable failed) {
+        readRest(places, new ArrayList<>(), loaded, failed);
+    }
+
+    private void readRest(List<Place> places, List<Value> found, Consumer<List<Value>> loaded, Runnable failed) {
+        if (found.size() == places.size()) {
+            loaded.accept(found);
+            return;
+        }
+        List<Place> run = Place.ofFirstChunk(places.subList(found.size(), places.size()));
+        read(
+                run.getFirst().chunk(),
+                all -> {
+                    run.forEach(place -> found.add(all.get(place.index())));
+                    readRest(places, found, loaded, failed);
+                },
+                failed);
+    }
+
+    /** Of an item in a chunk. */
+    record Place(Chunk chunk, int index) {
+        public static List<Place> ofFirstChunk(List<Place> places) {
+            return places.stream()
+                    .takeWhile(place -> place.chunk.equals(places.getFirst().chunk))
+                    .toList();
+        }
+    }
 }

@@ -20,6 +20,9 @@ public record Move(End.Kind kind, String name, int end, long skip, long count, l
 
     public static final long LATER = -1;
 
+    /** As the total: the end is a cell, and the letter becomes its content. */
+    public static final long INTO_CELL = -2;
+
     public Move(End.Kind kind, String name, int end, long skip, long count, long total) {
         this(kind, name, end, skip, count, total, List.of());
     }

@@ -19,9 +19,10 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
      * Why an item was set aside.
      *
      * @param buffer the end that the item came from
+     * @param deployment the one in which the end had that name
      * @param step the one that set it aside, which tells letters with equal items apart
      */
-    public record Cause(String buffer, String expression, String error, long epochMillis, long step) {}
+    public record Cause(String buffer, String expression, String error, long epochMillis, long step, long deployment) {}
 
     public static DeadLetter open(Value stored) {
         ByteString bytes = stored.bytes();

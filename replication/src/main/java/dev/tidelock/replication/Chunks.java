@@ -38,4 +38,10 @@ public interface Chunks {
 
     /** Keeps these files, present or future, until the result is run, once. */
     Runnable pin(Collection<HashCode> hashes);
+
+    /** Bytes of a file. */
+    record Range(int from, int to) {}
+
+    /** Waits for the disk. Only the caller can tell whether these parts are damaged. */
+    List<byte[]> readUnchecked(HashCode hash, List<Range> ranges) throws IOException;
 }

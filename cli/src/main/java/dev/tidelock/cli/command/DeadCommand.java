@@ -106,7 +106,7 @@ final class DeadCommand {
         output.report(total, () -> Output.line(verb + " " + Output.count(total.done(), "dead letter") + "."));
         if (stayed > 0) {
             throw Failure.refused(Output.count(stayed, "letter")
-                    + " stayed: a letter can go back only to a fifo or delay that is still there and has room");
+                    + " stayed: a letter can go back only to a buffer or cell that is still there and has room");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));

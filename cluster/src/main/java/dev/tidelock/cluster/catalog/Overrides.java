@@ -23,7 +23,7 @@ public record Overrides(
     /**
      * A dead letter, by its place in the deployment that is changed.
      *
-     * @param origin the buffer to which it goes back, or null if it is dropped
+     * @param origin the end by which it left the buffer or cell to which it goes back, or null if it is dropped
      * @param base64 the sealed letter, if it goes back. The shard that sends it may have it only on disk, which a change never reads.
      */
     public record Letter(

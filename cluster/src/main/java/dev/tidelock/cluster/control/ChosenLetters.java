@@ -1,6 +1,9 @@
 package dev.tidelock.cluster.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.cluster.api.Dead;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.model.DeadLetter;
@@ -23,7 +26,8 @@ final class ChosenLetters {
     }
 
     /** Those of the first run that has any which were not found before. Empty at the end. */
-    List<Overrides.Letter> next(long deployment, Letters letters) {
+    List<Overrides.Letter> next(Layout running, Letters letters) {
+        long deployment = running.id();
         List<Overrides.Letter> found = new ArrayList<>();
         while (found.isEmpty() && !sought.isEmpty() && letters.hasMore()) {
             String buffer = letters.buffer();
@@ -37,7 +41,8 @@ final class ChosenLetters {
                 } else if (cause != null && !letter.omitted()) {
                     String base64 =
                             Base64.getEncoder().encodeToString(letter.bytes().toByteArray());
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), cause.buffer(), base64));
+                    String origin = requireNonNull(running.lineage()).heirOf(cause.buffer(), cause.deployment());
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin, base64));
                 }
             }
         }

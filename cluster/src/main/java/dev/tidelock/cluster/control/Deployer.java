@@ -258,7 +258,7 @@ final class Deployer {
             long done = 0;
             while (true) {
                 Layout running = writer.committed().requireDeployed(name).layout();
-                List<Overrides.Letter> letters = chosen.next(running.id(), rollouts.letters(running));
+                List<Overrides.Letter> letters = chosen.next(running, rollouts.letters(running));
                 if (letters.isEmpty()) {
                     LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
                     return chosen.outcome(done, rollouts.letters(running));

@@ -117,10 +117,15 @@ public final class Inheritance {
 
     private record Target(int shard, int end) {}
 
-    /** Of a buffer's items, those that go to the same new buffer, and after them some of its dead letters, which are opened. */
-    private record Slice(Found from, long skip, long count, List<ByteString> letters) {
+    /** Of a buffer's items, those that go to the same new buffer. Or some of its dead letters, which are opened. {@code entrance} is their end in a keyed buffer. */
+    private record Slice(
+            Found from,
+            long skip,
+            long count,
+            List<ByteString> letters,
+            @Nullable Target entrance) {
         Slice(Found from, long skip, long count) {
-            this(from, skip, count, List.of());
+            this(from, skip, count, List.of(), null);
         }
 
         long placeOf(Overrides.Letter letter) {
@@ -138,7 +143,7 @@ public final class Inheritance {
     private final Map<Layouts.EndName, Found> unassigned = new LinkedHashMap<>();
     private final Map<Layouts.EndName, Target> targets = new HashMap<>();
     private final Map<String, List<Slice>> slices = new LinkedHashMap<>();
-    private final Set<String> refilledDelays = new HashSet<>();
+    private final Set<String> emptyCells = new HashSet<>();
     private final Map<Integer, SortedMap<Leg, List<Move>>> moves = new HashMap<>();
     /** By new shard and old, as if no value were shared. */
     private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
@@ -151,6 +156,7 @@ public final class Inheritance {
     private Lineage lineage = Lineage.NONE;
     private @Nullable Lineage present;
     private long dropped;
+    private List<Lineage.Rename> renames = List.of();
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
     Inheritance(List<Found> stocks, Layout layout, @Nullable Definition before, Definition after) {
@@ -158,7 +164,7 @@ public final class Inheritance {
         if (before != null) {
             bequeath(
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
-                    requireNonNull(layout.lineage()),
+                    layout,
                     after.overrides());
             Map<String, Buffer> buffers = after.buffers();
             after.overrides().letters().stream()
@@ -235,7 +241,7 @@ public final class Inheritance {
 
     /** For {@link Layout#lineage} of the new deployment. */
     Lineage lineage() {
-        return lineage.withDropped(dropped);
+        return lineage.with(dropped, renames);
     }
 
     /** The old deployment's layout if the change is refused, with what has been learnt of its items. They must be frozen. */
@@ -279,7 +285,8 @@ public final class Inheritance {
         }
     }
 
-    private void bequeath(Succession succession, Lineage past, Overrides overrides) {
+    private void bequeath(Succession succession, Layout layout, Overrides overrides) {
+        Lineage past = requireNonNull(layout.lineage());
         for (String name : overrides.heirs().keySet()) {
             Holder kept = holder(succession, name);
             if (overrides.drop().stream().anyMatch(kept::isNamed)) {
@@ -301,38 +308,69 @@ public final class Inheritance {
         destinations.addAll(fates.destinations);
         restarts.addAll(fates.restarts);
         lineage = fates.lineage;
-        present = fates.present;
+        present = fates.present.with(0, past.renames());
         fates.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
+        if (Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values().stream()
+                .anyMatch(letters -> total(letters) > 0)) {
+            noteRenames(Iterables.concat(succession.matches(), fates.kept), layout.id(), past);
+        }
     }
 
-    /** Drops a dead letter, or moves it to the tail of its fifo or delay. It stays if that is full or gone. */
-    private void release(Overrides.Letter letter, Map<String, Buffer> buffers) {
-        if (letter.origin() == null) {
-            dropped += cutOut(letter) == null ? 0 : 1;
-            return;
-        }
-        Buffer origin = buffers.get(letter.origin());
-        List<Slice> filling = slices.get(letter.origin());
-        if (origin == null || !takesLetters(origin) || filling == null || total(filling) >= origin.capacity()) {
-            return;
-        }
-        Found from = cutOut(letter);
-        if (from != null) {
-            if (origin.keyed() != null) {
-                refilledDelays.add(origin.name());
+    /** Of two matches for one holder, the later counts. */
+    private void noteRenames(Iterable<Match> matches, long deployment, Lineage past) {
+        Map<String, String> heirs = new TreeMap<>();
+        for (Match match : matches) {
+            if (match.heir() != null) {
+                heirs.put(
+                        match.before().slots().getFirst().name(),
+                        match.heir().slots().getFirst().name());
             }
-            filling.add(new Slice(
-                    from, 0, 0, List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.base64())))));
-            dropped++;
+        }
+        heirs.entrySet().removeIf(heir -> heir.getKey().equals(heir.getValue()));
+        renames = new ArrayList<>(past.renames());
+        if (!heirs.isEmpty()) {
+            renames.add(new Lineage.Rename(deployment, heirs));
         }
     }
 
-    /** What a join or jobs gives is not what it takes. */
-    private static boolean takesLetters(Buffer buffer) {
-        return buffer.keyed() == null || buffer.keyed() instanceof Primitive.Delay;
+    /** Drops a dead letter, or moves it to the tail of its buffer or into its cell. It stays if that is full or gone. */
+    private void release(Overrides.Letter letter, Map<String, Buffer> buffers) {
+        String end = letter.origin();
+        Buffer origin = end == null ? null : buffers.get(Buffer.nameAt(end));
+        if (end == null || (origin != null && isLease(origin, end))) {
+            var _ = cutOut(letter);
+            return;
+        }
+        List<Slice> filling = slices.get(Buffer.nameAt(end));
+        boolean fits = origin != null
+                && filling != null
+                && total(filling) < origin.capacity()
+                && targets.containsKey(new Layouts.EndName(End.Kind.POP, end));
+        Found from = fits || emptyCells.contains(end) ? cutOut(letter) : null;
+        if (from == null) {
+            return;
+        }
+        List<ByteString> sealed =
+                List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.base64())));
+        if (emptyCells.remove(end)) {
+            Target cell = target(End.Kind.CELL, end);
+            Stock stock = from.stock();
+            send(cell.shard(), 1, from, new Move(stock.kind(), stock.name(), cell.end(), 0, 0, Move.INTO_CELL, sealed));
+            return;
+        }
+        Primitive.Keyed keyed = requireNonNull(origin).keyed();
+        // A delay's letters come in by its input, and so wait afresh.
+        End.Kind side = keyed instanceof Primitive.Delay ? End.Kind.PUSH : End.Kind.POP;
+        requireNonNull(filling).add(new Slice(from, 0, 0, sealed, keyed == null ? null : target(side, end)));
+    }
+
+    /** Its job never left the buffer, so nothing has to go back. */
+    private static boolean isLease(Buffer origin, String end) {
+        return origin.keyed() instanceof Primitive.Jobs
+                && origin.endNames().get(Primitive.Jobs.WORK).equals(end);
     }
 
     /** Returns the stock that had it, or null if it has been taken meanwhile. */
@@ -350,6 +388,7 @@ public final class Inheritance {
                                         new Slice(slice.from(), slice.skip() + place + 1, slice.count() - place - 1))
                                 .filter(rest -> rest.count() > 0)
                                 .toList());
+                dropped++;
                 return slice.from();
             }
         }
@@ -398,6 +437,11 @@ public final class Inheritance {
         if (heir.kind() == End.Kind.CELL) {
             Target target = target(End.Kind.CELL, heir.slots().getFirst().name());
             sources.forEach(found -> send(target.shard(), 0, found, Move.whole(found.stock(), target.end())));
+            if (sources.isEmpty()
+                    ? heir.initial() == 0
+                    : sources.getFirst().stock().front() == 0) {
+                emptyCells.add(heir.slots().getFirst().name());
+            }
             return;
         }
         int source = 0;
@@ -444,19 +488,14 @@ public final class Inheritance {
                     target.end(),
                     skip,
                     slice.count(),
-                    index == 0 && !entersDelay(buffer, slice) ? total : Move.LATER,
+                    index == 0 && slice.entrance() == null ? total : Move.LATER,
                     slice.letters());
             send(target.shard(), leg, slice.from(), move);
         }
     }
 
-    /** A delay's contents go to its output, which stands for all of it. Its letters come in by its input, and so wait afresh. */
     private Target target(String buffer, Slice slice) {
-        return target(entersDelay(buffer, slice) ? End.Kind.PUSH : End.Kind.POP, buffer);
-    }
-
-    private boolean entersDelay(String buffer, Slice slice) {
-        return refilledDelays.contains(buffer) && !slice.letters().isEmpty();
+        return slice.entrance() == null ? target(End.Kind.POP, buffer) : slice.entrance();
     }
 
     private void bequeathPorts(Layout layout, Definition after) {

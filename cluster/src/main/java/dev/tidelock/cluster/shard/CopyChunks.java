@@ -44,6 +44,7 @@ final class CopyChunks implements ChunkSink {
     private final Remote remote;
     private final Executor writers = DiskThreads.named("chunk-write");
     private final Executor readers = DiskThreads.named("chunk-read");
+    private final ItemReader itemReader = new ItemReader(this::files, this::readOrFetch);
     private final AtomicLong restores = new AtomicLong();
     private final Semaphore news = new Semaphore(0);
     private volatile @Nullable Chunks files;
@@ -144,6 +145,11 @@ final class CopyChunks implements ChunkSink {
             @Override
             public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
                 start(readers, () -> ChunkFormat.decode(readOrFetch(chunk.hash())), loaded, failed);
+            }
+
+            @Override
+            public void readItems(List<Place> places, Consumer<List<Value>> loaded, Runnable failed) {
+                start(readers, () -> itemReader.read(places), loaded, failed);
             }
 
             private <T> void start(Executor workers, Work<T> work, Consumer<T> succeeded, Runnable failed) {

@@ -274,6 +274,13 @@ public final class BufferEnd extends OwnEnd {
         return weight != null && weight.isOverLimit();
     }
 
+    /** Whether its loose items have all the memory that they may. The disk mends that, with no help from a reader. */
+    public boolean awaitsSealing() {
+        return weight == null
+                ? twin != null && twin.awaitsSealing()
+                : weight.heapBytes() > 0 && !weight.hasLooseMemory();
+    }
+
     /** Null unless one of those limits holds back its writers. */
     public @Nullable StorageLimit storageLimit() {
         return region.part.backlog.limitOf(store.items());
@@ -537,9 +544,11 @@ public final class BufferEnd extends OwnEnd {
         }
 
         boolean hasMemory() {
-            return super.hasRoom()
-                    && store.items().looseBytes() <= Limits.BUFFER_BYTES
-                    && (listBytes == 0 || lists().allows(listBytes));
+            return hasLooseMemory() && (listBytes == 0 || lists().allows(listBytes));
+        }
+
+        boolean hasLooseMemory() {
+            return super.hasRoom() && store.items().looseBytes() <= Limits.BUFFER_BYTES;
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.deploy;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
@@ -113,6 +114,9 @@ public final class Stocks {
                 run.add(portion == Portion.CLIENTS ? List.of() : adopt(orphan, move.end()));
             } else if (stored == null) {
                 return null;
+            } else if (move.total() == Move.INTO_CELL) {
+                run.add(List.of(
+                        new Effect.Use(move.end(), 0, 0, 0, open(move.letters().getFirst()), null)));
             } else if (stored.keyed() != null) {
                 run.add(stored.keyed().describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {
@@ -202,10 +206,12 @@ public final class Stocks {
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()),
                 move.letters().stream()
-                        .map(letter -> new Effect.Append(
-                                move.end(),
-                                DeadLetter.open(new Value(letter, true)).item()))
+                        .map(letter -> new Effect.Append(move.end(), open(letter)))
                         .toList());
+    }
+
+    private static Value open(ByteString letter) {
+        return DeadLetter.open(new Value(letter, true)).item();
     }
 
     /**

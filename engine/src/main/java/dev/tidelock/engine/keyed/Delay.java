@@ -77,8 +77,10 @@ final class Delay implements Kind {
     }
 
     @Override
-    public Stream<Value> contents(@Nullable String key) {
-        return key == null ? Stream.concat(outlet.loaded(), inlet.loaded()) : Stream.empty();
+    public void list(@Nullable String key, Listing listing) {
+        if (key == null) {
+            Stream.of(outlet, inlet).forEach(queue -> listing.add(queue, _ -> true, item -> item));
+        }
     }
 
     @Override
@@ -114,6 +116,7 @@ final class Delay implements Kind {
             for (Value item;
                     next < mark.limit() && outlet.wantsMore() && (item = inlet.nearFront(next)) != null;
                     next++) {
+                inlet.recall(next);
                 outlet.add(item);
             }
             if (next < mark.limit()) {

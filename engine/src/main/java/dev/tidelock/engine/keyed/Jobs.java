@@ -8,12 +8,9 @@ import static dev.tidelock.model.Primitive.Jobs.WORK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Streams;
-import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.automaton.JobResult;
 import dev.tidelock.automaton.Keys;
-import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -27,7 +24,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +125,9 @@ final class Jobs implements Kind {
     private final Map<Integer, Deque<Job>> leaving =
             ImmutableMap.of(OUT, new ArrayDeque<>(), FAILED, new ArrayDeque<>());
 
+    /** Those whose next finished jobs may enter their outlet, as soon as they have been read. No other job finishes meanwhile. */
+    private final SequencedSet<Line> releasing = new LinkedHashSet<>();
+
     private int behindTheirKeys;
 
     /** How many jobs to offer ahead. It follows the workers' pace, since an offer is written in vain if an older job comes first. */
@@ -151,6 +150,7 @@ final class Jobs implements Kind {
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
                 .sorted(Comparator.comparingLong(job -> job.time))
                 .forEach(job -> (job.state == State.LEASED ? leased : leavingBy(job.serial)).add(job));
+        all.stream().filter(job -> job.state == State.FINISHED).forEach(job -> releasing.add(job.line));
     }
 
     @Override
@@ -163,21 +163,32 @@ final class Jobs implements Kind {
         }
         forgetTaken(OUT);
         forgetTaken(FAILED);
+        releaseFinished();
         long next = results.items.start();
         for (Value result;
                 next < results.items.end()
+                        && mayFinish()
                         && (result = results.nearFront(next)) != null
                         && settle(JobResult.of(result)); ) {
             next++;
         }
         results.dropBefore(next);
+        if (results.items.size() > 0 && table.pager.isAsked()) {
+            readAhead(results.items
+                    .loaded()
+                    .flatMap(result -> Stream.ofNullable(
+                            unfinished.get(JobResult.of(result).ticket().job()))));
+        }
     }
 
     @Override
     public long advance() {
         // A result that has yet to be read may have come in time.
-        while (results.items.size() == 0 && leaseEndNanos() <= table.nowNanos()) {
-            fail(leased.removeFirst(), EXPIRED, 0);
+        while (results.items.size() == 0 && leaseEndNanos() <= table.nowNanos() && mayFinish()) {
+            if (!fail(leased.getFirst(), EXPIRED, 0)) {
+                readAhead(leased.stream().takeWhile(job -> job.time + leaseNanos <= table.nowNanos()));
+                break;
+            }
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
@@ -191,7 +202,9 @@ final class Jobs implements Kind {
         boolean done = offer();
         releaseInlet();
         long dueNanos = Math.min(
-                results.items.size() == 0 ? leaseEndNanos() : NEVER,
+                results.items.size() == 0
+                        ? leaseEndNanos()
+                        : awaitsSealing() ? table.nowNanos() + SEALING_NANOS : NEVER,
                 postponed.isEmpty() ? NEVER : postponed.element().time);
         return done ? dueNanos : AT_ONCE;
     }
@@ -226,7 +239,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean hasMore(int end) {
-        return end >= WORK && (results.items.size() > 0 || (end == WORK && mayOfferMore));
+        return end >= WORK && (results.items.size() > 0 || (end == WORK ? mayOfferMore : !releasing.isEmpty()));
     }
 
     @Override
@@ -240,23 +253,40 @@ final class Jobs implements Kind {
     }
 
     @Override
-    public Stream<Value> contents(@Nullable String key) {
-        Stream<Value> finished = Stream.of(OUT, FAILED)
-                .filter(_ -> key == null)
-                .flatMap(exit ->
-                        table.queues.get(exit).loaded().map(output -> JsonText.withState(nameOf(exit), output)));
-        Stream<Value> scanned = table.store.rows().stream()
-                .filter(row ->
-                        key == null ? stateOf(row) != State.LEAVING : row.key().equals(key))
-                .map(this::describe);
-        Stream<Value> unscanned = LongStream.range(table.cursor, Math.min(inlet.items.end(), table.cursor + LOOKAHEAD))
-                .takeWhile(id -> inlet.items.unloadedAt(id) == null)
-                .mapToObj(inlet.items::at)
-                .filter(job -> key == null || keyOf(job).equals(key))
-                .map(job -> new JsonText("{\"state\":\"waiting\",\"attempts\":0,\"job\":")
-                        .item(job)
-                        .close());
-        return Streams.concat(finished, scanned, unscanned);
+    public void list(@Nullable String key, Listing listing) {
+        for (int exit : key == null ? List.of(OUT, FAILED) : List.<Integer>of()) {
+            listing.add(table.queues.get(exit), _ -> true, output -> JsonText.withState(nameOf(exit), output));
+        }
+        table.store.rows().stream()
+                .filter(row -> key == null ? stateOf(row) != State.LEAVING : row.key.equals(key))
+                .limit(listing.limit)
+                .forEach(row -> list(row, listing));
+        listing.add(
+                inlet,
+                table.cursor,
+                inlet.items.end(),
+                job -> key == null || keyOf(job).equals(key),
+                Jobs::showWaiting);
+    }
+
+    private void list(TableRow row, Listing listing) {
+        State state = stateOf(row);
+        if (state == State.LEAVING) {
+            int exit = (int) row.mark(2);
+            listing.add(
+                    table.queues.get(exit),
+                    row.timeNanos,
+                    row.timeNanos + 1,
+                    _ -> true,
+                    output -> JsonText.withState(nameOf(exit), output));
+        } else if (state == State.FINISHED) {
+            listing.add(row, items -> JsonText.withState("finished", items.getFirst()));
+        } else if (row.itemCount() == 0) {
+            listing.add(inlet, row.id, row.id + 1, _ -> true, Jobs::showWaiting);
+        } else {
+            String word = state == State.LEASED ? "leased" : row.timeNanos > table.nowNanos() ? "postponed" : "waiting";
+            listing.add(row, items -> show(word, row.mark(1), items));
+        }
     }
 
     @Override
@@ -280,18 +310,18 @@ final class Jobs implements Kind {
                 table.queues.get(FAILED).items.size());
     }
 
-    private Job restore(Effect.Row row) {
-        Job job = new Job(row.id(), lineOf(row.key()));
+    private Job restore(TableRow row) {
+        Job job = new Job(row.id, lineOf(row.key));
         job.state = stateOf(row);
-        job.attempts = row.marks().get(1);
-        job.serial = row.marks().get(2);
-        job.time = row.timeNanos();
+        job.attempts = row.mark(1);
+        job.serial = row.mark(2);
+        job.time = row.timeNanos;
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
                 if (enlist(job) && job.state != State.LEASED) {
                     (job.state == State.OFFERED ? offered : job.time > table.nowNanos() ? postponed : ready).add(job);
                 }
-                if (row.items().isEmpty()) {
+                if (row.itemCount() == 0) {
                     passedOver.add(job);
                 }
             }
@@ -319,19 +349,26 @@ final class Jobs implements Kind {
             Job oldest = ready.peek();
             Value value = oldest == null ? cache.at(table.cursor) : valueOf(oldest);
             if (value == null) {
+                if (oldest != null && !passedOver.contains(oldest)) {
+                    readAhead(ready.stream().limit(window));
+                }
                 break;
             }
             Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
             if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial();
-                boolean stored = oldest != null && !passedOver.remove(job);
-                save(job, State.OFFERED, stored ? itemsOf(job).size() : 0, stored ? List.of() : List.of(value));
+                if (oldest == null || passedOver.remove(job)) {
+                    inlet.recall(job.id);
+                    save(job, State.OFFERED, 0, List.of(value));
+                } else {
+                    table.recall(table.row(job.id));
+                    save(job, State.OFFERED);
+                }
                 offered.add(job);
-                work.add(new JsonText("{\"ticket\":\""
+                work.add(table.render(new JsonText("{\"ticket\":\""
                                 + new JobResult.Ticket(job.id, job.serial).text(definition.leaseMillis())
                                 + "\",\"attempt\":" + (job.attempts + 1) + ",\"job\":")
-                        .item(value)
-                        .close());
+                        .item(value)));
             } else {
                 save(job, State.WAITING, 0, List.of());
                 passedOver.add(job);
@@ -393,7 +430,7 @@ final class Jobs implements Kind {
                         > PINNED_BYTES;
     }
 
-    /** Returns false if the ticket's take is in doubt here, though its worker may have heard of it. */
+    /** Returns false while the job is on disk, or the ticket's take is in doubt here, though its worker may have heard of it. */
     private boolean settle(JobResult result) {
         Job job = unfinished.get(result.ticket().job());
         if (job == null || job.serial != result.ticket().serial() || job.state == State.WAITING) {
@@ -402,15 +439,41 @@ final class Jobs implements Kind {
         if (job.state == State.OFFERED) {
             return work.undecided() == 0;
         }
-        leased.remove(job);
-        if (result.value() != null) {
-            finish(job, OUT, output(job).text(",\"value\":").item(result.value()));
-        } else if (result.error() != null) {
-            fail(job, Value.copyOf(result.error().bytes(), false), TimeUnit.MILLISECONDS.toNanos(result.retryMillis()));
-        } else {
-            lease(job);
+        if (result.error() != null) {
+            return fail(
+                    job,
+                    Value.copyOf(result.error().bytes(), false),
+                    TimeUnit.MILLISECONDS.toNanos(result.retryMillis()));
         }
-        return true;
+        if (result.value() == null) {
+            leased.remove(job);
+            lease(job);
+            return true;
+        }
+        Value value = valueOf(job);
+        if (value != null) {
+            finish(job, OUT, output(value).text(",\"value\":").item(result.value()));
+        }
+        return value != null;
+    }
+
+    private boolean mayFinish() {
+        return releasing.isEmpty() && !awaitsSealing();
+    }
+
+    /** Results then stay in their own queue, which holds their writers back. */
+    private boolean awaitsSealing() {
+        return table.pager.isBehind()
+                || table.queues.get(OUT).awaitsSealing()
+                || table.queues.get(FAILED).awaitsSealing();
+    }
+
+    /** A job is being read from the disk, and these are likely to be next. */
+    private void readAhead(Stream<Job> jobs) {
+        var _ = jobs.allMatch(job -> {
+            TableRow row = table.row(job.id);
+            return table.pager.want(row, job.attempts < definition.tries() ? 1 : row.itemCount());
+        });
     }
 
     private void lease(Job job) {
@@ -423,28 +486,34 @@ final class Jobs implements Kind {
         return leased.isEmpty() ? NEVER : leased.getFirst().time + leaseNanos;
     }
 
-    private void fail(Job job, Value error, long pauseNanos) {
-        List<Value> errors =
-                new ArrayList<>(itemsOf(job).subList(1, itemsOf(job).size()));
-        if (errors.size() >= MOST_ERRORS
-                || errors.stream().mapToLong(Value::size).sum() > MOST_ERROR_BYTES) {
-            errors.removeLast();
-        }
-        errors.add(error);
-        if (job.attempts >= definition.tries()) {
-            finish(job, FAILED, output(job).text(",\"errors\":").list(errors));
-        } else {
+    /** Returns false while what is to leave is on disk. */
+    private boolean fail(Job job, Value error, long pauseNanos) {
+        TableRow row = table.row(job.id);
+        boolean replaces = row.itemCount() > MOST_ERRORS || row.bytesFrom(1) > MOST_ERROR_BYTES;
+        int keptItems = row.itemCount() - (replaces ? 1 : 0);
+        if (job.attempts < definition.tries()) {
+            leased.remove(job);
             job.time = table.nowNanos() + pauseNanos;
-            save(job, State.WAITING, errors.size(), List.of(error));
+            save(job, State.WAITING, keptItems, List.of(error));
             (pauseNanos == 0 ? ready : postponed).add(job);
+            return true;
         }
+        List<Value> items = table.pager.itemsOf(row, keptItems);
+        if (items != null) {
+            List<Value> errors = new ArrayList<>(items.subList(1, keptItems));
+            errors.add(error);
+            finish(job, FAILED, output(items.getFirst()).text(",\"errors\":").list(errors));
+        }
+        return items != null;
     }
 
-    private JsonText output(Job job) {
-        return new JsonText("{\"job\":").item(itemsOf(job).getFirst());
+    private static JsonText output(Value job) {
+        return new JsonText("{\"job\":").item(job);
     }
 
     private void finish(Job job, int exit, JsonText output) {
+        leased.remove(job);
+        table.recall(table.row(job.id));
         Line line = job.line;
         unfinished.remove(line.unfinished.remove().id);
         if (!line.unfinished.isEmpty()) {
@@ -453,10 +522,10 @@ final class Jobs implements Kind {
         }
         job.serial = exit;
         if (line.finished.isEmpty() && mayLeave(job)) {
-            leave(job, output.close());
+            leave(job, table.render(output));
         } else {
             line.finished.add(job);
-            save(job, State.FINISHED, 0, List.of(output.close()));
+            save(job, State.FINISHED, 0, List.of(table.render(output)));
         }
     }
 
@@ -480,21 +549,32 @@ final class Jobs implements Kind {
 
     private void forgetTaken(int exit) {
         Deque<Job> jobs = leavingBy(exit);
-        long releasedBytes = 0;
-        while (jobs.size() > table.queues.get(exit).items.size()) {
+        while (!jobs.isEmpty()
+                && jobs.element().time < table.queues.get(exit).items.start()) {
             Line line = jobs.element().line;
             table.drop(jobs.remove().id);
             line.leaving--;
+            if (!line.finished.isEmpty()) {
+                releasing.addLast(line);
+            } else if (line.leaving == 0 && line.unfinished.isEmpty()) {
+                lines.remove(line.key);
+            }
+        }
+    }
+
+    private void releaseFinished() {
+        for (long releasedBytes = 0; !releasing.isEmpty(); releasing.removeFirst()) {
+            Line line = releasing.getFirst();
             while (!line.finished.isEmpty()
                     && mayLeave(line.finished.element())
-                    && (line.leaving == 0 || releasedBytes < MOST_RELEASED_BYTES)) {
-                Job next = line.finished.remove();
-                Value output = itemsOf(next).getFirst();
+                    && (line.leaving == 0 || (releasedBytes < MOST_RELEASED_BYTES && !awaitsSealing()))) {
+                Value output = valueOf(line.finished.element());
+                if (output == null) {
+                    readAhead(line.finished.stream());
+                    return;
+                }
                 releasedBytes += output.size();
-                leave(next, output);
-            }
-            if (line.leaving == 0 && line.unfinished.isEmpty()) {
-                lines.remove(line.key);
+                leave(line.finished.remove(), output);
             }
         }
     }
@@ -504,30 +584,27 @@ final class Jobs implements Kind {
     }
 
     private void save(Job job, State state) {
-        save(job, state, itemsOf(job).size(), List.of());
+        save(job, state, table.row(job.id).itemCount(), List.of());
     }
 
     private void save(Job job, State state, int keptItems, List<Value> items) {
         job.state = state;
-        table.put(
-                job.id,
-                job.line.key,
-                job.time,
-                ImmutableLongArray.of(State.BY_CODE.indexOf(state), job.attempts, job.serial),
-                keptItems,
-                items);
+        long[] marks = {State.BY_CODE.indexOf(state), job.attempts, job.serial};
+        table.put(new TableRow(job.id, job.line.key, job.time, marks, items), keptItems);
     }
 
-    private static State stateOf(Effect.Row row) {
-        return State.BY_CODE.get((int) row.marks().get(0));
+    private static State stateOf(TableRow row) {
+        return State.BY_CODE.get((int) row.mark(0));
     }
 
-    private List<Value> itemsOf(Job job) {
-        return table.store.row(job.id).items();
-    }
-
+    /** Its first item. Null while that is on disk. */
     private @Nullable Value valueOf(Job job) {
-        return itemsOf(job).isEmpty() ? cache.at(job.id) : itemsOf(job).getFirst();
+        TableRow row = table.row(job.id);
+        if (row.itemCount() == 0) {
+            return cache.at(job.id);
+        }
+        List<Value> items = table.pager.itemsOf(row, 1);
+        return items == null ? null : items.getFirst();
     }
 
     private String keyOf(Value job) {
@@ -542,27 +619,15 @@ final class Jobs implements Kind {
         return definition.outputNames().get(exit - WORK);
     }
 
-    /** What lies on disk is shown by its key alone. */
-    private Value describe(Effect.Row row) {
-        State state = stateOf(row);
-        if (state == State.FINISHED) {
-            return JsonText.withState("finished", row.items().getFirst());
-        }
-        boolean leaves = state == State.LEAVING;
-        int end = leaves ? (int) row.marks().get(2) : IN;
-        String word = leaves
-                ? nameOf(end)
-                : state == State.LEASED ? "leased" : row.timeNanos() > table.nowNanos() ? "postponed" : "waiting";
-        Items queue = table.queues.get(end).items;
-        long index = leaves ? row.timeNanos() : row.id();
-        if (row.items().isEmpty() && (index < queue.start() || queue.unloadedAt(index) != null)) {
-            return JsonText.withState(word, new JsonText("{\"key\":" + row.key()).close());
-        }
-        List<Value> items = row.items().isEmpty() ? List.of(queue.at(index)) : row.items();
-        JsonText job = new JsonText("{\"attempts\":" + row.marks().get(1) + ",\"job\":").item(items.getFirst());
+    private static Value showWaiting(Value job) {
+        return show("waiting", 0, List.of(job));
+    }
+
+    private static Value show(String state, long attempts, List<Value> items) {
+        JsonText job = new JsonText("{\"attempts\":" + attempts + ",\"job\":").item(items.getFirst());
         if (items.size() > 1) {
             job.text(",\"errors\":").list(items.subList(1, items.size()));
         }
-        return JsonText.withState(word, leaves ? items.getFirst() : job.close());
+        return JsonText.withState(state, job.close().join());
     }
 }

@@ -3,17 +3,20 @@ package dev.tidelock.engine.keyed;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Streams;
-import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.Ends;
 import dev.tidelock.automaton.Keys;
-import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * An open group is a row: its time is when it was opened, and its marks are the inputs of its items. Rows are in the order of their deadlines.
  *
  * <p>Each input fills the groups of a key oldest first. So only the oldest can be full, and groups always leave from the front of their key's line.
+ * One that is full or late while some of its items are on disk is <i>closed</i>: it leaves its line, and its row's time becomes its turn at its outlet, counted down from -1.
  */
 final class Join implements Kind {
     /** An inlet is emptied after each run of steps, so this bounds only those of undecided rounds. */
@@ -64,12 +68,19 @@ final class Join implements Kind {
 
     private record Arrival(long stepId, int input) {}
 
+    /** An output, and the closed groups that are to enter its queue, in order. */
+    private record Outlet(String name, Queue queue, Deque<Long> closed) {
+        long size() {
+            return queue.items.size() + closed.size();
+        }
+    }
+
     private final Table table;
     private final Keys keys;
     private final long waitNanos;
     private final List<Queue> inlets;
-    private final Queue out;
-    private final Queue late;
+    private final Outlet out;
+    private final Outlet late;
 
     /** A search on another thread may look into it. */
     private final Map<String, Line> lines = new ConcurrentHashMap<>();
@@ -80,6 +91,9 @@ final class Join implements Kind {
     /** Those that had yet to leave at the last {@link #absorb}. Unlike the queues, any thread may read this. */
     private long groups;
 
+    /** No group with a lower id is open. */
+    private long oldestOpen;
+
     private boolean awaitsRounds;
 
     Join(Primitive.Join definition, Table table) {
@@ -87,12 +101,18 @@ final class Join implements Kind {
         keys = new Keys(definition.key());
         waitNanos = TimeUnit.MILLISECONDS.toNanos(definition.millis());
         inlets = List.copyOf(table.queues.subList(0, definition.inputs()));
-        out = table.queues.get(inlets.size());
-        late = table.queues.get(inlets.size() + 1);
-        for (Effect.Row row : table.store.rows()) {
-            Line line = open(row.id(), row.key());
-            row.marks().forEach(input -> line.lacking[(int) input] = null);
-        }
+        out = new Outlet("out", table.queues.get(inlets.size()), new ArrayDeque<>(0));
+        late = new Outlet("late", table.queues.get(inlets.size() + 1), new ArrayDeque<>(0));
+        table.store.rows().stream().filter(row -> !isClosed(row)).forEach(row -> {
+            Line line = open(row.id, row.key);
+            for (int item = 0; item < row.itemCount(); item++) {
+                line.lacking[(int) row.mark(item)] = null;
+            }
+        });
+        table.store.rows().stream()
+                .filter(Join::isClosed)
+                .sorted(Comparator.comparingLong(row -> -row.timeNanos))
+                .forEach(row -> outletOf(row).closed.add(row.id));
         for (int input = 0; input < inlets.size(); input++) {
             arrivals.addAll(Collections.nCopies((int) inlets.get(input).items.size(), new Arrival(0, input)));
         }
@@ -121,6 +141,7 @@ final class Join implements Kind {
             if (item == null) {
                 break;
             }
+            inlets.get(arrival.input()).recall(next[arrival.input()]);
             add(arrival.input(), item);
             next[arrival.input()]++;
             done++;
@@ -134,18 +155,47 @@ final class Join implements Kind {
 
     @Override
     public long advance() {
+        long dueNanos = Math.min(release(out), release(late));
         // An item that was let in as a partner must find its group.
         awaitsRounds = isCrowded() && freePlaces() < 0;
-        if (awaitsRounds || !arrivals.isEmpty()) {
-            return NEVER;
-        }
-        while (!table.store.rows().isEmpty()) {
-            Effect.Row oldest = table.store.rows().getFirst();
-            if (oldest.timeNanos() + waitNanos > table.nowNanos()) {
-                return oldest.timeNanos() + waitNanos;
+        return awaitsRounds || !arrivals.isEmpty() ? dueNanos : Math.min(dueNanos, expire());
+    }
+
+    private long expire() {
+        TableRow oldest = table.store.rows().ceiling(oldestOpen);
+        for (; oldest != null; oldest = table.store.rows().ceiling(oldestOpen)) {
+            if (!isClosed(oldest)) {
+                if (oldest.timeNanos + waitNanos > table.nowNanos()) {
+                    oldestOpen = oldest.id;
+                    return oldest.timeNanos + waitNanos;
+                }
+                close(oldest, oldest.marks(), List.of(), late);
             }
-            late.add(render(oldest.key(), places(oldest)));
-            close(oldest.key());
+            oldestOpen = oldest.id + 1;
+            if (table.isSliceOver()) {
+                return AT_ONCE;
+            }
+        }
+        return NEVER;
+    }
+
+    /** Moves closed groups into the outlet, as their items come from the disk. */
+    private long release(Outlet outlet) {
+        while (!outlet.closed.isEmpty()) {
+            if (outlet.queue.awaitsSealing()) {
+                return table.nowNanos() + SEALING_NANOS;
+            }
+            TableRow row = table.row(outlet.closed.element());
+            List<Value> items = table.pager.itemsOf(row, row.itemCount());
+            if (items == null) {
+                var _ = outlet.closed.stream()
+                        .skip(1)
+                        .map(table::row)
+                        .allMatch(next -> table.pager.want(next, next.pagedCount()));
+                return NEVER;
+            }
+            outlet.closed.remove();
+            leave(row, row.marks(), items, outlet);
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
@@ -191,7 +241,7 @@ final class Join implements Kind {
 
     @Override
     public boolean hasMore(int end) {
-        return !arrivals.isEmpty();
+        return !arrivals.isEmpty() || (end >= inlets.size() && !(end == inlets.size() ? out : late).closed.isEmpty());
     }
 
     @Override
@@ -200,35 +250,58 @@ final class Join implements Kind {
     }
 
     @Override
-    public Stream<Value> contents(@Nullable String key) {
+    public void list(@Nullable String key, Listing listing) {
         ByteString start = ByteString.copyFromUtf8(key == null ? "" : opening(key));
-        return Streams.concat(
-                out.loaded()
-                        .filter(group -> group.bytes().startsWith(start))
-                        .map(group -> JsonText.withState("out", group)),
-                late.loaded()
-                        .filter(group -> group.bytes().startsWith(start))
-                        .map(group -> JsonText.withState("late", group)),
-                (key == null ? table.store.rows().stream() : rowsOf(key))
-                        .map(row -> JsonText.withState("open", render(row.key(), places(row)))));
+        for (Outlet outlet : List.of(out, late)) {
+            listing.add(
+                    outlet.queue,
+                    group -> group.bytes().startsWith(start),
+                    group -> JsonText.withState(outlet.name, group));
+            list(
+                    outlet.name,
+                    outlet.closed.stream().map(table::row).filter(row -> key == null || row.key.equals(key)),
+                    listing);
+        }
+        list("open", key == null ? table.store.rows().stream().filter(row -> !isClosed(row)) : rowsOf(key), listing);
+    }
+
+    private void list(String state, Stream<TableRow> rows, Listing listing) {
+        rows.limit(listing.limit)
+                .forEach(row -> listing.add(
+                        row,
+                        items -> JsonText.withState(
+                                state, text(row.key, row.marks(), items).close().join())));
     }
 
     @Override
     public Map<String, Long> census() {
         return ImmutableMap.of(
-                "open", surplus(), "waiting at out", out.items.size(), "waiting at late", late.items.size());
+                "open",
+                surplus() - out.closed.size() - late.closed.size(),
+                "waiting at out",
+                out.size(),
+                "waiting at late",
+                late.size());
     }
 
-    private Stream<Effect.Row> rowsOf(String key) {
+    private Stream<TableRow> rowsOf(String key) {
         Line line = lines.get(key);
         return line == null
                 ? Stream.empty()
                 : Stream.iterate(line.first, Objects::nonNull, group -> group.next)
-                        .map(group -> table.store.row(group.id));
+                        .map(group -> table.row(group.id));
+    }
+
+    private static boolean isClosed(TableRow row) {
+        return row.timeNanos < 0;
+    }
+
+    private Outlet outletOf(TableRow closed) {
+        return closed.itemCount() == inlets.size() ? out : late;
     }
 
     private void countGroups() {
-        groups = surplus() + out.items.size() + late.items.size();
+        groups = surplus() + out.queue.items.size() + late.queue.items.size();
     }
 
     /** As if each item that is on its way opened a group. */
@@ -245,7 +318,10 @@ final class Join implements Kind {
     }
 
     private boolean hasMemory() {
-        return !table.isFull() && !out.isOverLimit() && !late.isOverLimit();
+        return !table.isFull()
+                && !out.queue.isOverLimit()
+                && !late.queue.isOverLimit()
+                && !table.queues.getLast().outer.isOverLimit();
     }
 
     private void add(int input, Value item) {
@@ -253,29 +329,42 @@ final class Join implements Kind {
         Line line = lines.get(key);
         Group group = line == null ? null : line.lacking[input];
         if (inlets.size() == 1) {
-            out.add(render(key, new Value[] {item}));
+            out.queue.add(table.render(text(key, new long[] {input}, List.of(item))));
         } else if (line == null || group == null) {
             open(table.cursor, key).lacking[input] = null;
-            table.put(table.cursor++, key, table.nowNanos(), ImmutableLongArray.of(input), 0, List.of(item));
+            table.put(new TableRow(table.cursor++, key, table.nowNanos(), new long[] {input}, List.of(item)), 0);
         } else {
             line.lacking[input] = group.next;
-            extend(table.store.row(group.id), input, item);
+            extend(table.row(group.id), input, item);
         }
     }
 
-    private void extend(Effect.Row row, int input, Value item) {
-        if (row.items().size() + 1 < inlets.size()) {
-            ImmutableLongArray inputs = ImmutableLongArray.builder(row.marks().length() + 1)
-                    .addAll(row.marks())
-                    .add(input)
-                    .build();
-            table.put(row.id(), row.key(), row.timeNanos(), inputs, row.items().size(), List.of(item));
+    private void extend(TableRow row, int input, Value item) {
+        long[] inputs = Longs.concat(row.marks(), new long[] {input});
+        if (inputs.length < inlets.size()) {
+            table.put(new TableRow(row.id, row.key, row.timeNanos, inputs, List.of(item)), row.itemCount());
+        } else {
+            close(row, inputs, List.of(item), out);
+        }
+    }
+
+    /** The group is the oldest of its key. With {@code lastItems}, its items are of those inputs. */
+    private void close(TableRow row, long[] inputs, List<Value> lastItems, Outlet outlet) {
+        removeOldest(row.key);
+        List<Value> items = outlet.closed.isEmpty() ? table.pager.itemsOf(row, row.itemCount()) : null;
+        if (items != null) {
+            leave(row, inputs, Iterables.concat(items, lastItems), outlet);
             return;
         }
-        Value[] places = places(row);
-        places[input] = item;
-        out.add(render(row.key(), places));
-        close(row.key());
+        long turn = outlet.closed.isEmpty() ? -1 : table.row(outlet.closed.getLast()).timeNanos - 1;
+        table.put(new TableRow(row.id, row.key, turn, inputs, lastItems), row.itemCount());
+        outlet.closed.add(row.id);
+    }
+
+    private void leave(TableRow row, long[] inputs, Iterable<Value> items, Outlet outlet) {
+        table.recall(row);
+        outlet.queue.add(table.render(text(row.key, inputs, items)));
+        table.drop(row.id);
     }
 
     private Line open(long id, String key) {
@@ -289,11 +378,9 @@ final class Join implements Kind {
         return line;
     }
 
-    /** The key's oldest group has left. */
-    private void close(String key) {
+    private void removeOldest(String key) {
         Line line = requireNonNull(lines.get(key));
         Group group = line.first;
-        table.drop(group.id);
         if (group.next == null) {
             lines.remove(key);
         } else {
@@ -302,17 +389,14 @@ final class Join implements Kind {
         }
     }
 
-    private Value[] places(Effect.Row row) {
+    private JsonText text(String key, long[] inputs, Iterable<Value> items) {
         Value[] places = new Value[inlets.size()];
         Arrays.fill(places, Value.NULL);
-        for (int index = 0; index < row.items().size(); index++) {
-            places[(int) row.marks().get(index)] = row.items().get(index);
+        int next = 0;
+        for (Value item : items) {
+            places[(int) inputs[next++]] = item;
         }
-        return places;
-    }
-
-    private static Value render(String key, Value[] places) {
-        return new JsonText(opening(key)).list(Arrays.asList(places)).close();
+        return new JsonText(opening(key)).list(Arrays.asList(places));
     }
 
     private static String opening(String key) {

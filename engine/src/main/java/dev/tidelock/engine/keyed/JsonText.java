@@ -2,62 +2,55 @@ package dev.tidelock.engine.keyed;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Puts items into a JSON text as they were sent, without parsing them. */
+/** Puts items into a JSON object as they were sent, without parsing them. */
 final class JsonText {
-    private final List<ByteString> pieces = new ArrayList<>();
-    private int size;
+    private final List<ByteString> texts = new ArrayList<>(3);
+    private final List<Value> items = new ArrayList<>(2);
+    private String lastText;
 
     JsonText(String start) {
-        text(start);
+        lastText = start;
     }
 
     @CanIgnoreReturnValue
     JsonText text(String json) {
-        return add(ByteString.copyFromUtf8(json));
+        lastText = lastText.isEmpty() ? json : lastText + json;
+        return this;
     }
 
     @CanIgnoreReturnValue
     JsonText item(Value item) {
-        return add(item.bytes());
+        texts.add(ByteString.copyFromUtf8(lastText));
+        items.add(item);
+        lastText = "";
+        return this;
     }
 
     @CanIgnoreReturnValue
-    JsonText list(List<Value> items) {
+    JsonText list(List<Value> elements) {
         text("[");
-        for (int index = 0; index < items.size(); index++) {
-            text(index == 0 ? "" : ",").item(items.get(index));
+        for (int index = 0; index < elements.size(); index++) {
+            text(index == 0 ? "" : ",").item(elements.get(index));
         }
         return text("]");
     }
 
     /** An object that was made here, with a first field that says where it is. */
     static Value withState(String state, Value object) {
-        return new JsonText("{\"state\":\"" + state + "\",")
-                .add(object.bytes().substring(1, object.size() - 1))
-                .close();
+        return new Value(
+                ByteString.copyFromUtf8("{\"state\":\"" + state + "\",")
+                        .concat(object.bytes().substring(1)),
+                false);
     }
 
     /** Ends the object. */
-    Value close() {
-        byte[] whole = new byte[size + 1];
-        int length = 0;
-        for (ByteString piece : pieces) {
-            piece.copyTo(whole, length);
-            length += piece.size();
-        }
-        whole[length] = '}';
-        return Value.toKeep(UnsafeByteOperations.unsafeWrap(whole), false);
-    }
-
-    @CanIgnoreReturnValue
-    private JsonText add(ByteString piece) {
-        pieces.add(piece);
-        size += piece.size();
-        return this;
+    Concatenation close() {
+        texts.add(ByteString.copyFromUtf8(text("}").lastText));
+        return new Concatenation(texts, items);
     }
 }

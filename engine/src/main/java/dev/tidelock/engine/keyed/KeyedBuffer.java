@@ -9,9 +9,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.turn.Chore;
@@ -21,6 +19,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,9 +40,6 @@ public final class KeyedBuffer extends Region {
 
     /** Deadlines that are closer together share a run. */
     private static final long LEAST_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** No answer has room for more. */
-    private static final long MOST_LISTED_BYTES = 4 << 20;
 
     /** The ends that no fragment has, in the order of their numbers. */
     public final List<BufferEnd> hiddenEnds = new ArrayList<>();
@@ -83,13 +79,7 @@ public final class KeyedBuffer extends Region {
                     side.equals(privateSide.store) ? privateSide : (BufferEnd) ends.get(side.index()),
                     hide(store.inner.get(queues.size()))));
         }
-        table = new Table(store, part, queues, new Occupant(part, Budget.Kind.STATE) {
-            @Override
-            protected void reviewed() {
-                stir();
-            }
-        });
-        table.weigh();
+        table = new Table(store, part, queues, this::stir);
         kind = Kind.of(table);
         couple(queues.subList(0, queues.size() - 1).stream()
                 .map(queue -> queue.outer)
@@ -106,18 +96,11 @@ public final class KeyedBuffer extends Region {
         stir();
     }
 
-    /** See {@link Kind#contents}. */
-    public List<Value> contents(@Nullable String key, int limit) {
-        List<Value> found = new ArrayList<>();
-        long[] bytes = {0};
-        kind.contents(key)
-                .limit(limit)
-                .takeWhile(_ -> bytes[0] < MOST_LISTED_BYTES)
-                .forEach(item -> {
-                    found.add(item);
-                    bytes[0] += item.size();
-                });
-        return found;
+    /** See {@link Kind#list}. */
+    public void list(@Nullable String key, int limit, Consumer<List<Value>> saved) {
+        Listing listing = new Listing(table, limit, saved);
+        kind.list(key, listing);
+        listing.collect();
     }
 
     /** From 0 to 1. It counts as full while its table has no memory. */
@@ -161,6 +144,8 @@ public final class KeyedBuffer extends Region {
         kind.absorb();
         dueNanos = kind.advance();
         settled = dueNanos != Kind.AT_ONCE;
+        boolean pagesMore = table.pager.review(settled);
+        settled &= !pagesMore;
         conclude();
         if (settled) {
             setTimer();

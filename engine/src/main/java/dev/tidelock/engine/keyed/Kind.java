@@ -5,7 +5,6 @@ import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,9 @@ interface Kind {
 
     /** From {@link #advance}: it has run out of its slice, with work left. */
     long AT_ONCE = Long.MIN_VALUE;
+
+    /** It looks again this soon, while a queue {@linkplain Queue#awaitsSealing awaits sealing}. */
+    long SEALING_NANOS = 5_000_000;
 
     static Kind of(Table table) {
         return switch (table.store.definition) {
@@ -75,8 +77,8 @@ interface Kind {
         return false;
     }
 
-    /** What it holds in the heap, for {@code inspect}: all of it, or that of one key. */
-    Stream<Value> contents(@Nullable String key);
+    /** Adds what it holds: all of it, or that of one key. */
+    void list(@Nullable String key, Listing listing);
 
     /** How many things are in each state, by words such as "open". */
     Map<String, Long> census();

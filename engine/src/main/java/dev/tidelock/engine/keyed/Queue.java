@@ -4,7 +4,6 @@ import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.model.Value;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One of a keyed buffer's queues, as its {@link Kind} uses it: it reads the inlets and writes the outlets. Each goes to disk like any fifo. */
@@ -41,12 +40,13 @@ final class Queue {
         inner.changed();
     }
 
-    Stream<Value> loaded() {
-        return items.loaded();
-    }
-
     void add(Value item) {
         write(new Effect.Append(outer.store.index(), item));
+    }
+
+    /** To be called before its item goes into a row or another queue, so that it is not logged again. */
+    void recall(long index) {
+        outer.region.context.journal.recall(outer.region.part.store, outer.store, index);
     }
 
     void dropBefore(long index) {
@@ -65,6 +65,10 @@ final class Queue {
         return inner.isOverLimit();
     }
 
+    boolean awaitsSealing() {
+        return inner.awaitsSealing();
+    }
+
     /** How many steps of undecided rounds would use the outer side. */
     int undecided() {
         return outer.uses + outer.reserved + outer.unreserved;
@@ -79,7 +83,7 @@ final class Queue {
         outer.contentsChanged();
     }
 
-    private void write(Effect effect) {
+    void write(Effect effect) {
         outer.region.part.write(effect);
         changed = true;
     }

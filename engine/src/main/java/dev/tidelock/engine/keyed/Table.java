@@ -1,10 +1,10 @@
 package dev.tidelock.engine.keyed;
 
-import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.HeapPlace;
 import dev.tidelock.engine.store.KeyedStore;
+import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.OptionalLong;
@@ -20,7 +20,8 @@ final class Table {
     /** A number of the kind's own, which is saved with its other changes. */
     long cursor;
 
-    private final Occupant weight;
+    final RowPager pager;
+
     private final int face;
 
     /**
@@ -31,14 +32,15 @@ final class Table {
 
     private boolean changed;
 
-    /** @param weight counts the rows */
-    Table(KeyedStore store, LivePart part, List<Queue> queues, Occupant weight) {
+    /** @param wake has the kind run again */
+    Table(KeyedStore store, LivePart part, List<Queue> queues, Runnable wake) {
         this.store = store;
         this.part = part;
         this.queues = queues;
-        this.weight = weight;
         this.face = store.face().index();
         this.cursor = store.tally().cursor();
+        this.pager = new RowPager(this, wake);
+        weigh();
     }
 
     /** To be called within a turn. Between turns, where a part may be built, the engine's time is that of the last one. */
@@ -56,12 +58,12 @@ final class Table {
 
     /** Whether the rows have all the memory that they may. */
     boolean isFull() {
-        return weight.isOverLimit();
+        return pager.isOverLimit();
     }
 
     /** Whether even the rows that it has may not grow. */
     boolean isOverfull() {
-        return weight.isFarOverLimit();
+        return pager.isFarOverLimit();
     }
 
     boolean isSliceOver() {
@@ -74,13 +76,40 @@ final class Table {
     }
 
     /** See {@link Effect.Row}. */
-    void put(long id, String key, long timeNanos, ImmutableLongArray marks, int keptItems, List<Value> items) {
-        items.forEach(item -> item.keepDecoded(null));
-        write(new Effect.Row(face, id, key, timeNanos, marks, keptItems, items));
+    void put(TableRow row, int keptItems) {
+        if (store.pagedBytes() > 0 && store.rows().ceiling(row.id) != null) {
+            pager.release(row(row.id), keptItems);
+        }
+        row.heapItems.forEach(item -> item.keepDecoded(null));
+        write(new Effect.Row(face, row, keptItems));
+    }
+
+    TableRow row(long id) {
+        return store.rows().get(id);
     }
 
     void drop(long id) {
+        if (store.pagedBytes() > 0) {
+            pager.release(row(id), 0);
+        }
         write(new Effect.DropRow(face, id));
+    }
+
+    void pageOut(long id) {
+        queues.getLast().write(new Effect.PageOut(face, id));
+        weigh();
+    }
+
+    /** To be called before a text is {@linkplain #render rendered} from the row's items, so that they are not logged again. */
+    void recall(TableRow row) {
+        for (int item = 0; item < row.heapItems.size(); item++) {
+            part.context.journal.recall(part.store, row.heapItems.get(item), new HeapPlace(face, row.id, item));
+        }
+    }
+
+    /** For a value that goes into a row or a queue at once. */
+    Value render(JsonText text) {
+        return part.context.journal.concatenate(part.store, text.close());
     }
 
     /** Ends a call of the kind. */
@@ -98,8 +127,8 @@ final class Table {
                 face, nowNanos(), store.tally().surplus(), store.tally().cursor()));
     }
 
-    void weigh() {
-        var _ = weight.weigh(store.rowHeapBytes());
+    private void weigh() {
+        var _ = pager.weigh(store.rowHeapBytes());
     }
 
     private void write(Effect effect) {

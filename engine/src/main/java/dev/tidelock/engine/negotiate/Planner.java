@@ -156,7 +156,15 @@ final class Planner {
         if (value != null && fault != null && use > 0) {
             String origin = view.end(step.end(0)).definition.name();
             long now = end.region.context.epochMillis();
-            return new DeadLetter(value, new DeadLetter.Cause(origin, fault.expression(), fault.error(), now, stepId))
+            return new DeadLetter(
+                            value,
+                            new DeadLetter.Cause(
+                                    origin,
+                                    fault.expression(),
+                                    fault.error(),
+                                    now,
+                                    stepId,
+                                    end.region.part.store.part().deployment()))
                     .seal();
         }
         return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;

@@ -67,7 +67,7 @@ public final class CommittedState implements ShardState {
 
     @Override
     public void apply(ByteString record) {
-        RecordReader.read(record, this::applyEffect);
+        RecordReader.read(record, store::valueAt, this::applyEffect);
         spill.review(store, record.size());
     }
 

@@ -386,8 +386,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = parts.get(deployment);
         KeyedBuffer keyed = part == null ? null : part.keyed(buffer);
         if (keyed != null) {
-            List<Value> found = keyed.contents(key, limit);
-            context.afterCommit(() -> saved.accept(found));
+            keyed.list(key, limit, saved);
             return;
         }
         if (key != null || !page(deployment, buffer, Long.MIN_VALUE, limit, page -> saved.accept(page.items()))) {

@@ -57,9 +57,32 @@ public final class ChunkFormat {
         }
         List<Value> items = new ArrayList<>();
         while (!in.isAtEnd()) {
-            boolean opaque = in.readBool();
-            items.add(Value.copyOf(in.readBytes(), opaque));
+            items.add(readItem(in));
         }
         return items;
+    }
+
+    /** Where each of the file's items begins, and last its length. */
+    public static int[] bounds(byte[] file, int count) throws IOException {
+        CodedInputStream in = CodedInputStream.newInstance(file);
+        in.skipRawBytes(1);
+        int[] bounds = new int[count + 1];
+        for (int item = 0; item < count; item++) {
+            bounds[item] = in.getTotalBytesRead();
+            in.skipRawBytes(1);
+            in.skipRawBytes(in.readRawVarint32());
+        }
+        bounds[count] = file.length;
+        return bounds;
+    }
+
+    /** Of the bytes between two {@link #bounds}. */
+    public static Value decodeItem(byte[] bytes) throws IOException {
+        return readItem(CodedInputStream.newInstance(bytes));
+    }
+
+    private static Value readItem(CodedInputStream in) throws IOException {
+        boolean opaque = in.readBool();
+        return Value.copyOf(in.readBytes(), opaque);
     }
 }

@@ -235,13 +235,11 @@ public sealed interface Effect {
         int end();
     }
 
-    /**
-     * Adds or replaces a row. Its buffer's kind gives the fields their meaning.
-     *
-     * @param keptItems so many of the row's items stay, before {@code items}
-     */
-    record Row(int end, long id, String key, long timeNanos, ImmutableLongArray marks, int keptItems, List<Value> items)
-            implements OnTable {}
+    /** Adds or replaces a row. It keeps the first {@code keptItems} items of the one that it replaces, and gets its own after those. */
+    record Row(int end, TableRow row, int keptItems) implements OnTable {}
+
+    /** Moves those of a row's items that are in the heap to the private queue. */
+    record PageOut(int end, long id) implements OnTable {}
 
     record DropRow(int end, long id) implements OnTable {}
 

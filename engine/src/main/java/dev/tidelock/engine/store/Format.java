@@ -64,6 +64,7 @@ public final class Format {
     static final int DROP_ROW = 71;
     static final int DROP_ROWS = 72;
     static final int TALLY = 73;
+    static final int PAGE_OUT = 74;
     static final int STAMP = 50;
     static final int TAKE_SEALED = 51;
     static final int TAKE_FROM_SAME_CHUNK = 52;
@@ -71,6 +72,10 @@ public final class Format {
     static final int APPEND_OUTCOMES = 54;
     static final int ORPHAN_WITH_CHUNKS = 55;
     static final int UNSEAL = 56;
+
+    // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
+    static final int RECALL = 75;
+    static final int CONCATENATE = 76;
 
     // Only in the snapshots of restored shards, from version 5 on.
     static final int SKIP_TERMS = 40;

@@ -2,7 +2,6 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.ConnectorLimits;
@@ -10,15 +9,11 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one keyed buffer: a queue at each of its ends, a private queue, and a table of rows with a clock. Every copy applies
@@ -29,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedStore {
     /** A row's objects here, and in the leader's indexes. */
-    private static final int ROW_BYTES = 400;
+    private static final int JOB_BYTES = 400;
+
+    private static final int GROUP_BYTES = 216;
+
+    /** Its mark, and its index and size once it is paged out. */
+    private static final int ITEM_BYTES = 24;
 
     /** More than any buffer has queues. */
     private static final int QUEUES_LIMIT = 2 * ConnectorLimits.JOIN_INPUTS;
@@ -44,10 +44,11 @@ public final class KeyedStore {
     public final List<EndStore> inner;
 
     private final int inputs;
-    private SequencedMap<Long, Effect.Row> rows = new LinkedHashMap<>(0);
+    private TableRows rows = new TableRows();
     private Effect.Tally tally;
     private long rowHeapBytes;
-    private long rowItemBytes;
+    private long heapItemBytes;
+    private long pagedBytes;
 
     /** Adds the ends that no fragment has to {@code ends}. */
     KeyedStore(
@@ -77,13 +78,8 @@ public final class KeyedStore {
         return tally;
     }
 
-    /** In the order in which they were added. */
-    public SequencedCollection<Effect.Row> rows() {
-        return rows.sequencedValues();
-    }
-
-    public Effect.Row row(long id) {
-        return requireNonNull(rows.get(id));
+    public TableRows rows() {
+        return rows;
     }
 
     /** How many items, groups or jobs it holds. */
@@ -97,7 +93,7 @@ public final class KeyedStore {
 
     /** Of the values in it, on disk or not. */
     public long bytes() {
-        return rowItemBytes + sum(Items::bytes);
+        return heapItemBytes + sum(Items::bytes);
     }
 
     public long heapBytes() {
@@ -106,6 +102,16 @@ public final class KeyedStore {
 
     public long rowHeapBytes() {
         return rowHeapBytes;
+    }
+
+    /** The sizes of the rows' items that are not paged out. */
+    public long heapItemBytes() {
+        return heapItemBytes;
+    }
+
+    /** The sizes of the others. */
+    public long pagedBytes() {
+        return pagedBytes;
     }
 
     /** Over all its queues. */
@@ -144,48 +150,42 @@ public final class KeyedStore {
 
     void describeTable(int face, Consumer<Effect> out) {
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
-        for (Effect.Row row : rows.values()) {
-            out.accept(row.end() == face ? row : whole(face, row, row.items()));
-        }
+        rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
     }
 
     void apply(Effect.OnTable effect) {
         switch (effect) {
             case Effect.Tally next -> tally = next;
-            case Effect.Row change -> {
-                Effect.Row row = change.keptItems() == 0
-                        ? change
-                        : whole(
-                                change.end(),
-                                change,
-                                ImmutableList.<Value>builder()
-                                        .addAll(row(change.id()).items().subList(0, change.keptItems()))
-                                        .addAll(change.items())
-                                        .build());
-                count(row, 1);
-                count(rows.put(row.id(), row), -1);
-            }
+            case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
+            case Effect.PageOut page ->
+                put(rows.get(page.id()).pagedOutTo(outer.getLast().items()));
             case Effect.DropRow drop -> count(rows.remove(drop.id()), -1);
             case Effect.DropRows all -> {
-                rows = new LinkedHashMap<>(0);
+                rows = new TableRows();
                 rowHeapBytes = 0;
-                rowItemBytes = 0;
+                heapItemBytes = 0;
+                pagedBytes = 0;
                 tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
             }
         }
     }
 
-    private static Effect.Row whole(int end, Effect.Row row, List<Value> items) {
-        return new Effect.Row(end, row.id(), row.key(), row.timeNanos(), row.marks(), 0, items);
+    private void put(TableRow row) {
+        count(row, 1);
+        TableRow replaced = rows.put(row);
+        if (replaced != null) {
+            count(replaced, -1);
+        }
     }
 
-    private void count(Effect.@Nullable Row row, long sign) {
-        if (row != null) {
-            rowHeapBytes += sign * (ROW_BYTES + 2L * row.key().length());
-            for (Value item : row.items()) {
-                rowHeapBytes += sign * item.heapBytes();
-                rowItemBytes += sign * item.size();
-            }
+    private void count(TableRow row, long sign) {
+        long ownBytes = definition instanceof Primitive.Join ? GROUP_BYTES : JOB_BYTES;
+        rowHeapBytes += sign * (ownBytes + 2L * row.key.length() + (long) ITEM_BYTES * row.itemCount());
+        pagedBytes += sign * row.bytesFrom(0);
+        for (Value item : row.heapItems) {
+            rowHeapBytes += sign * item.heapBytes();
+            heapItemBytes += sign * item.size();
+            pagedBytes -= sign * item.size();
         }
     }
 

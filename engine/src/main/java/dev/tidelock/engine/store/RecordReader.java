@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class RecordReader {
     private final IntUnaryOperator ends;
     private final List<Value> values;
     private final UnaryOperator<Value> replace;
+    private @Nullable Function<HeapPlace, Value> held;
     private long lastStep;
     private @Nullable Chunk lastChunk;
 
@@ -41,6 +43,13 @@ public final class RecordReader {
 
     public static void read(ByteString record, Consumer<Effect> out) {
         readInto(AS_WRITTEN, record, out);
+    }
+
+    /** Reads a record of the log. {@code held} gives the values that it recalls, as the effects before have left them. */
+    public static void read(ByteString record, Function<HeapPlace, Value> held, Consumer<Effect> out) {
+        RecordReader reader = new RecordReader(record, AS_WRITTEN, new ArrayList<>(), UnaryOperator.identity());
+        reader.held = held;
+        reader.read(out);
     }
 
     /** Reads the description of one end as if it had been written for {@code end}. */
@@ -80,12 +89,16 @@ public final class RecordReader {
                     "a record has format " + version + ", and this release reads up to " + Format.VERSION);
         }
         while (!in.isAtEnd()) {
-            out.accept(effect());
+            int tag = small();
+            switch (tag) {
+                case Format.RECALL -> values.add(requireNonNull(held).apply(new HeapPlace(end(), number(), small())));
+                case Format.CONCATENATE -> values.add(new Concatenation(list(in::readBytes), items()).join());
+                default -> out.accept(effect(tag));
+            }
         }
     }
 
-    private Effect effect() throws IOException {
-        int tag = small();
+    private Effect effect(int tag) throws IOException {
         return switch (tag) {
             case Format.USE -> use();
             case Format.RUN -> run();
@@ -111,15 +124,8 @@ public final class RecordReader {
             case Format.SEAL -> new Effect.Seal(end(), number(), chunk());
             case Format.APPEND_CHUNK -> new Effect.AppendChunk(end(), chunk(), small(), small());
             case Format.STAMP -> new Effect.Stamp(end(), number(), number());
-            case Format.ROW ->
-                new Effect.Row(
-                        end(),
-                        number(),
-                        in.readString(),
-                        number(),
-                        ImmutableLongArray.copyOf(list(this::number)),
-                        small(),
-                        List.copyOf(list(() -> requireNonNull(value()))));
+            case Format.ROW -> new Effect.Row(end(), row(), small());
+            case Format.PAGE_OUT -> new Effect.PageOut(end(), number());
             case Format.DROP_ROW -> new Effect.DropRow(end(), number());
             case Format.DROP_ROWS -> new Effect.DropRows(end());
             case Format.TALLY -> new Effect.Tally(end(), number(), number(), number());
@@ -241,6 +247,22 @@ public final class RecordReader {
         Value value = replace.apply(Value.copyOf(bytes, form == Format.NEW_OPAQUE));
         values.add(value);
         return value;
+    }
+
+    private TableRow row() throws IOException {
+        return new TableRow(number(), in.readString(), number(), numbers(), small(), List.copyOf(items()));
+    }
+
+    private long[] numbers() throws IOException {
+        long[] numbers = new long[small()];
+        for (int place = 0; place < numbers.length; place++) {
+            numbers[place] = number();
+        }
+        return numbers;
+    }
+
+    private List<Value> items() throws IOException {
+        return list(() -> requireNonNull(value()));
     }
 
     private RoundId round() throws IOException {

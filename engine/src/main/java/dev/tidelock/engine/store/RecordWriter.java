@@ -54,6 +54,36 @@ public final class RecordWriter {
         return values;
     }
 
+    /** Lets the rest of the record refer to a value that its readers have there by now. The record must have begun. */
+    public void recall(Value value, HeapPlace place) {
+        try {
+            if (values.add(value) == ValueTable.NEW) {
+                numbers(Format.RECALL, place.end(), place.number(), place.item());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Makes a value to which the rest of the record can refer. The record must have begun. */
+    public Value concatenate(Concatenation pieces) {
+        try {
+            numbers(Format.CONCATENATE, pieces.texts().size());
+            for (ByteString text : pieces.texts()) {
+                out.writeBytesNoTag(text);
+            }
+            number(pieces.items().size());
+            for (Value item : pieces.items()) {
+                value(item);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Value whole = pieces.join();
+        var _ = values.add(whole);
+        return whole;
+    }
+
     /** Returns the record, and begins the next. */
     public ByteString finish() {
         return UnsafeByteOperations.unsafeWrap(finish(0));
@@ -143,7 +173,8 @@ public final class RecordWriter {
                 numbers(append.skip(), append.count());
             }
             case Effect.Stamp stamp -> numbers(Format.STAMP, stamp.end(), stamp.newer(), stamp.epochMillis());
-            case Effect.Row row -> row(row);
+            case Effect.Row change -> row(change.end(), change.row(), change.keptItems());
+            case Effect.PageOut page -> numbers(Format.PAGE_OUT, page.end(), page.id());
             case Effect.DropRow drop -> numbers(Format.DROP_ROW, drop.end(), drop.id());
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
             case Effect.Tally tally ->
@@ -282,15 +313,16 @@ public final class RecordWriter {
         numbers(chunk.count(), chunk.itemBytes());
     }
 
-    private void row(Effect.Row row) throws IOException {
-        numbers(Format.ROW, row.end(), row.id());
-        out.writeStringNoTag(row.key());
-        numbers(row.timeNanos(), row.marks().length());
-        numbers(row.marks().toArray());
-        numbers(row.keptItems(), row.items().size());
-        for (Value item : row.items()) {
+    private void row(int end, TableRow row, int keptItems) throws IOException {
+        numbers(Format.ROW, end, row.id);
+        out.writeStringNoTag(row.key);
+        numbers(row.timeNanos, row.numbers.length);
+        numbers(row.numbers);
+        numbers(row.markCount, row.heapItems.size());
+        for (Value item : row.heapItems) {
             value(item);
         }
+        number(keptItems);
     }
 
     private void prepare(Effect.Prepare prepare) throws IOException {

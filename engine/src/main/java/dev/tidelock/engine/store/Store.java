@@ -118,6 +118,14 @@ public final class Store {
         end(bundle.end()).ledger(bundle.lane()).sealFrom(bundle.firstSeq(), OutcomeChunk.of(chunk, outcomes));
     }
 
+    /** In the part that the last effects were on. */
+    public Value valueAt(HeapPlace place) {
+        EndStore end = end(place.end());
+        return place.item() == HeapPlace.QUEUED
+                ? end.items().at(place.number())
+                : requireNonNull(end.keyed).rows().get(place.number()).heapItems.get(place.item());
+    }
+
     private EndStore end(int end) {
         return requireNonNull(selected).ends().get(end);
     }

@@ -1,12 +1,17 @@
 package dev.tidelock.engine.turn;
 
+import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.HeapPlace;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.store.WrittenRecord;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -62,11 +67,51 @@ public final class Journal {
     }
 
     public void write(PartStore part, Effect effect) {
+        select(part);
+        if (!part.keyed().isEmpty()) {
+            switch (effect) {
+                case Effect.Use use -> recallLeaving(part, use.end(), 1);
+                case Effect.Run run
+                when run.source() != null -> recallLeaving(part, run.source().end(), run.count());
+                default -> {}
+            }
+        }
+        write(effect);
+    }
+
+    /** Spares the record the bytes of a value that every copy has there. */
+    public void recall(PartStore part, Value value, HeapPlace place) {
+        select(part);
+        record.recall(value, place);
+    }
+
+    /** Likewise for an end's item, unless that is in a chunk. */
+    public void recall(PartStore part, EndStore end, long index) {
+        if (end.items().firstLooseFrom(index) == index) {
+            recall(part, end.items().at(index), new HeapPlace(end.index(), index, HeapPlace.QUEUED));
+        }
+    }
+
+    /** Makes a value that costs the record only those of its pieces that it lacks. */
+    public Value concatenate(PartStore part, Concatenation pieces) {
+        select(part);
+        return record.concatenate(pieces);
+    }
+
+    private void recallLeaving(PartStore part, int end, int count) {
+        EndStore source = part.ends().get(end);
+        for (int item = 0;
+                item < count && source.keyed() != null && source.end().kind() == End.Kind.POP;
+                item++) {
+            recall(part, source, source.items().start() + item);
+        }
+    }
+
+    private void select(PartStore part) {
         if (selected != part) {
             selected = part;
             write(new Effect.Select(part.part().deployment()));
         }
-        write(effect);
     }
 
     boolean isEmpty() {

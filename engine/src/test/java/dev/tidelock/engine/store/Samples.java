@@ -119,12 +119,13 @@ final class Samples {
                 new Effect.Enter(Stage.STOCKED),
                 new Effect.Enter(Stage.PAUSED),
                 installKeyed(3),
-                new Effect.Row(1, 4, "\"é\"", 5_000_000_000L, ImmutableLongArray.of(0), 0, List.of(ORDER)),
+                new Effect.Row(1, new TableRow(4, "\"é\"", 5_000_000_000L, new long[] {0}, List.of(ORDER)), 0),
                 new Effect.DropRows(1),
-                new Effect.Row(1, 5, "", 0, ImmutableLongArray.of(), 0, List.of()),
+                new Effect.Row(1, new TableRow(5, "", 0, new long[] {}, List.of()), 0),
                 new Effect.DropRow(1, 5),
-                new Effect.Row(1, 6, "7", 6, ImmutableLongArray.of(0), 0, List.of(ORDER)),
-                new Effect.Row(1, 6, "7", 6, ImmutableLongArray.of(0, 2), 1, List.of(Value.NULL)),
+                new Effect.Row(1, new TableRow(6, "7", 6, new long[] {0}, List.of(ORDER)), 0),
+                new Effect.PageOut(1, 6),
+                new Effect.Row(1, new TableRow(6, "7", 6, new long[] {0, 2}, List.of(Value.NULL)), 1),
                 new Effect.Tally(1, 6_000_000_000L, -1, 7),
                 new Effect.SkipTerms(32_000_000));
     }

@@ -99,6 +99,11 @@ final class RunChunks implements Chunks {
     }
 
     @Override
+    public List<byte[]> readUnchecked(HashCode hash, List<Range> ranges) throws IOException {
+        return store.readUnchecked(hash, ranges);
+    }
+
+    @Override
     public List<HashCode> missing(Collection<HashCode> wanted) {
         return wanted.stream()
                 .filter(hash -> !unwritten.containsKey(hash) && !store.renew(hash))

@@ -6,10 +6,12 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.tidelock.replication.Chunks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,6 +110,18 @@ public final class ChunkStore implements Closeable {
                 throw e;
             }
         }
+    }
+
+    /** See {@link Chunks#readUnchecked}. */
+    public List<byte[]> readUnchecked(HashCode hash, List<Chunks.Range> ranges) throws IOException {
+        List<byte[]> parts = new ArrayList<>(ranges.size());
+        try (Disk.File file = disk.openToRead(path(hash))) {
+            for (Chunks.Range range : ranges) {
+                parts.add(new byte[range.to() - range.from()]);
+                file.read(range.from(), ByteBuffer.wrap(parts.getLast()));
+            }
+        }
+        return parts;
     }
 
     private byte[] readVerified(HashCode hash) throws IOException {

@@ -86,7 +86,7 @@ final class Auditor {
         List<PartStore> left = store.parts().stream()
                 .filter(part -> part.stage() == Stage.LEFT)
                 .toList();
-        readUseByUse(record, effect -> {
+        readUseByUse(record, store, effect -> {
             switch (effect) {
                 case Effect.Select select -> deployment = select.deployment();
                 case Effect.Install install -> {
@@ -112,8 +112,8 @@ final class Auditor {
     }
 
     /** So the state with which leaders are compared owes nothing to the code that applies runs. */
-    private static void readUseByUse(ByteString record, Consumer<Effect> out) {
-        RecordReader.read(record, effect -> {
+    private static void readUseByUse(ByteString record, Store store, Consumer<Effect> out) {
+        RecordReader.read(record, store::valueAt, effect -> {
             if (effect instanceof Effect.Run run) {
                 run.uses().forEach(out);
             } else {

@@ -2,9 +2,11 @@ package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -111,15 +113,49 @@ class KeyedTest {
     }
 
     @Test
-    void openGroupsAreHeldToTheShardsMemory() {
+    void openGroupsAreHeldToTheShardsMemory() throws IOException {
         SteppedDisk disk = new SteppedDisk(JOIN.formatted(1_000_000).replace("1s", "1h"), "");
-        disk.cluster.host(0).engine.admin().limitMemory(8 << 20, 0);
+        disk.cluster.host(0).engine.admin().limitMemory(2 << 20, 0);
         Service a = disk.cluster.open("a");
-        disk.run(1000, () -> a.keepOpen(20, json("{'k':1,'load':'" + "x".repeat(10_000) + "'}")));
-        assertThat(a.completions()).isBetween(200, 800);
+        disk.run(1000, () -> a.keepOpen(20, json("{'k':1,'load':'" + "x".repeat(2000) + "'}")));
+        assertThat(a.completions()).as("their items take none of it").isBetween(3000, 5000);
+        assertThat(disk.cluster.snapshot(0).size()).isLessThan(1 << 20);
         Service b = disk.cluster.open("b");
         put(b, "{'k':1}");
         assertThat(b.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void groupsOnDiskCloseInAnyOrderAndOneThatStaysPinsNoOthers() throws IOException {
+        SteppedDisk disk = new SteppedDisk(JOIN.formatted(10_000).replace("1s", "1h"), "") {
+            @Override
+            public long headBytes() {
+                return 10_000;
+            }
+        };
+        Service a = disk.cluster.open("a");
+        IntStream.range(0, 3000).forEach(key -> put(a, "{'k':%d,'load':'%s'}".formatted(key, "x".repeat(4000))));
+        disk.run(100);
+        assertThat(disk.cluster.snapshot(0).size()).isLessThan(2 << 20);
+
+        List<Integer> keys = new ArrayList<>(IntStream.range(1, 3000).boxed().toList());
+        Collections.shuffle(keys, new SplittableRandom(1));
+        Service b = disk.cluster.open("b");
+        keys.forEach(key -> put(b, "{'k':%d}".formatted(key)));
+        assertThat(b.hears()).as("while the disk answers nothing").hasSize(keys.size());
+        var _ = disk.cluster.restart(0);
+        disk.attach();
+        Service out = disk.cluster.open("out");
+        keys.forEach(_ -> out.take());
+        disk.run(200);
+
+        assertThat(out.taken)
+                .extracting(group -> Values.tree(group).at("/items/0/k").asInt())
+                .isEqualTo(keys);
+        out.session.done(keys.size());
+        disk.run(1000);
+        assertThat(disk.cluster.chunksOf(0).stream().mapToLong(Chunk::itemBytes).sum())
+                .isLessThan(200_000);
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Quarters;
@@ -332,6 +333,10 @@ final class Lockstep {
 
     long loggedBytes() {
         return loggedBytes;
+    }
+
+    Set<Chunk> chunksOf(int shard) {
+        return requireNonNull(logs.get(shard)).chunks();
     }
 
     /** Deletes the chunks that no log lists. */
