@@ -11,7 +11,7 @@ A leaf offers each tree of ports behind a cut wire as one end, a `Fold`. The hub
 |---|---|---|
 | A source is one lane of staged items. | It needs an age for each item, a new kind of verdict, and a mark from the compiler. One withdrawal unstages other clients' puts. | Merged ports are one port with all their clients (`PutLane`). A mirror already forgets an empty lane. Ages, verdicts and expressions beyond the wire work as before. |
 | A router's room is a sum. | Groups would be served in turn, and not readers by age. | Ports behind routers keep a lane for each client. Only a replicator is a count (`Pool`). |
-| A closing end has a serial. | The lane's own numbers can do that. | All a pool's places are offered as closing. The verdict voids them, and the rest get new numbers. Meanwhile `more` keeps a closing put from being dismissed. |
+| A closing end has a serial. | The lane's own numbers can do that. | All a pool's places are offered as closing. The serial [came back](#a-poller-hid-its-pool), for pools alone. Meanwhile `more` keeps a closing put from being dismissed. |
 | No early votes at first. | Each put would wait for another commit. | The vote lists the real holds (`Binding`), unless there are over eight for each need. |
 | Any fragment folds. | One with a neighbour below it must plan through its own fold. | Only a fragment that is a leaf of every tree folds. |
 
@@ -38,7 +38,7 @@ A dropped put fires at home, or is held with its client's next passing put. `why
 | 10 of 50, only with folds | 56 | 84 | 1,098 |
 | 10 of 500, only with folds | 56 | 78 | 1,108 |
 
-Groups of five cost more than groups of 50 because they vote early. **Folds do not make `delta` faster**: its hub pays for each step, and not for each writer.
+Groups of five cost more than groups of 50 because they vote early. **Folds do not make a step of `delta` cheaper**: its hub pays for each step, and not for each writer.
 
 ## Where runs of steps meet folds
 
@@ -52,27 +52,60 @@ Rounds know of folds in `Needs.meet`, which turns a need into stored holds by `F
 A run should therefore name a lane of an *offered* end, and be logged as a list of runs on stored ends. `Binding` then becomes that list. With 4,000 writers few runs on one lane
 are longer than 1, so `delta` also needs a run to be a packed list of lanes at one end, and an offer likewise. A fold makes that possible, since a leaf's steps all use one end.
 
-## What was run
+## A poller hid its pool
 
-| Run | Result |
+A verdict first voided all of a pool's places, and the rest came back under new numbers a round trip later. With takes timing out all the time, a router gave every item to the pool's rival. One timed seed of 1,200 showed it.
+
+| Option | Result |
 |---|---|
-| `sim/seeds folded 1 1000` and `2001 200`: random trees under faults, one seed in eight timed | **Seed 2080 fails.** See below. |
-| `FoldsTest` | 13 pass, and **`aPollerDoesNotHideItsPoolFromARouter` fails**. |
-| 1,000 `engine`, 1,000 `calm` and 150 `timed` seeds | None fails. |
-| The lints, the engine's tests, and those in `sim.cluster` but `SimulationTest`, `KeyedTest`, `BackupTest` and `BacklogTest` | They passed before that test was added. |
-| Three real servers, with each shape as six groups of ten, for 5 s at low rates | No violation. `sieve`'s `negotiatedShare` is 0.15, and `why` names real ports. |
-| Five bugs planted by hand | Seeds catch one, and `FoldsTest` two. 100 seeds miss the other two: no `followsLastHolder` at a fold, and no look at a pool in `Sight`. |
+| Two lanes, for the places with and without closing takes | Not built. Shares under way on the first would use up the second's takes, and rounds would fall short. |
+| The mirror renumbers the places as the home will | Not built. Each offer that crosses the verdict would have to be shifted, and a share could not pass a verdict. |
+| **The verdict names a question, and the offer gives the limit without its takes** | Places keep their numbers. A step under way lowers the room by one whichever take it gets, so that limit is safe. |
 
-No fault script, test of `cli` or `cluster`, or rate has been run.
+## Expressions at home
+
+| Matter | Choice | Instead of |
+|---|---|---|
+| A transformer that fails may refuse its put only if the rest of the step could fire. | The put is offered as a value that is not JSON, and the sketch gets one `ResultCheck`, which the hub's automaton takes for a transformer. The home supplies the cause. | A flag on items. Every search and remembered step would have had to test it. |
+| A small put can have a large result. | Results count as waiting requests. With no room, only a put that has timed out is transformed. | Refusing that put unseen, which was the first version. Its partner might have been waiting. |
+| A buffer's items, or those of a port in an open tree, still crossed the cut to be dropped above. | `Drops` offers the fingerprint alone, and every filter drops that stand-in. | Leaving the item out. Positions would shift, and the source would be lent and returned for each item. An item that passes is now judged twice. |
+| `sieve`'s filter ends in `size()`, so all of it went to the library: 4.5% of the engines' and loops' time. | A leading comparison answers where it decides. This was not timed by itself. | Teaching the short cut `size()`, which serves only this filter. |
+
+## Rates
+
+Twelve servers and the load on one 32-core machine, one run of 15 or 20 s each. *Box* was a machine with nothing else on it, whose host took 1.4 to 4.9 cores. *Shared* had a load of 50 to 100, and gave the run 11 to 16 cores.
+
+| Workload | Offered | 0.3.0 | With folds, box | Busiest thread |
+|---|---|---|---|---|
+| `delta` | 75,000 | 25,000 held | Held, p99 98 | The hub's engine, 64% |
+| `spray` | 1,500 | 300 held | Held, p99 95 | None over 35% |
+| `sieve` | 150,000 | 60,000 in one run of three | Held, p99 95 | The hub's engine, 52% |
+
+The column for 0.3.0 also lacks the other gains of this release. In `delta` each writer has its own connection, so a put is a packet each way: 50 µs of the servers' 182, and 50 in the load.
+The hub's engine needs about 8 µs, which would allow 120,000. Its profile is flat: planning 34%, deciding 28%, and reading offers and votes 16%.
+
+### Three times as much
+
+| Workload | Offered | Design | Completed, shared |
+|---|---|---|---|
+| `delta` | 225,000 | Folds alone | 9,900, with seconds of none |
+| | | With both cures below | 62,100 |
+| `spray` | 4,500 | The same | 4,360 |
+| `sieve` | 450,000 | The same | 293,000 |
+
+| Cause, by profile | Cure |
+|---|---|
+| 333 writers with 512 KiB each in flight pass a shard's 64 MiB. The Java client sent every rejected put again, and built an exception for each. The network threads did little else. | A rejection cuts the writer's flight to what was accepted. |
+| Each lane could offer 4 MiB, so the hub mirrored up to 700 MB. Half of its engine's time went on receiving them. | An end's waiting lanes share 8 MiB, beyond their first items. |
+
+The two were not timed apart. The first guess was to stop reading such streams sooner, but a server pauses a stream for only half a second.
 
 ## What remains
 
-1. **A poller can starve its pool.** This must be mended before pools land. A verdict voids the places of patient takes too, for a round trip. If takes keep timing out, a router
-   above gives every item to a rival. Seed 2080 has that shape. A cure, not tried: the offer also says how many places would be left without the closing takes, and at its verdict the mirror
-   gives those their new numbers itself, as the home will. Source folds do not depend on this.
-2. **Transformers** keep a tree open. One that fails may refuse its put only when the rest of the step could fire, so the offer must mark such an item. Results need a budget too.
-3. **Waiting requests still cost the hub memory.** If every writer waits, or every reader behind a router, it grows with the group. A window of the oldest lanes would break the order by age, unless the hub waits at its edge.
-4. **Open trees.** Fragments with two neighbours, the root's own ports, filters in front of takes, and ways that part and rejoin, as in Quaymark's `gate`.
-5. A replicator of over eight ports votes a commit later than before. Under a router, a pool gets its age back only a round trip after each step.
-6. A put's timeout waits for its filters, however slow. Two takes with a timeout of 0 behind one replicator meet only within a turn, as on one shard.
-7. No seed was seen to make a fold a reason. `spec/loans.pml` lacks pools, `sim/planted-bugs` lacks folds, and the changelog has no entry.
+1. **Waiting clients cost the hub memory**: a lane and an item each. A window of the oldest lanes would break the order by age, unless the hub waits at its edge.
+2. **Open trees.** Fragments with two neighbours, the root's own ports, filters in front of takes, and ways that part and rejoin, as in Quaymark's `gate`. To fold the first two, a planner must bind folds in its own steps.
+   With more groups than shards, some share the hub's, and its engine pays for their ports as any home does.
+3. A replicator of over eight ports votes a commit later than before. Under a router, a pool gets its age back only a round trip after each step.
+4. A put's verdict waits for its expressions, and for those of the puts ahead of it in its fold.
+5. No seed was seen to make a fold a reason, and `spec/loans.pml` lacks pools. No test catches two bugs that were planted by hand: no `followsLastHolder` at a fold alone, and no look at a pool in `Sight`.
+6. The Python and TypeScript clients were not tried under such overload.

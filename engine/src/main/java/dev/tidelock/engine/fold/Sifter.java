@@ -42,6 +42,7 @@ final class Sifter {
     /** Lanes whose next result has no room. */
     private final Set<PutLane> starved = new LinkedHashSet<>(0);
 
+    private boolean starvesVerdict;
     private boolean awaitsRoom;
     private long resultBytes;
     private boolean slow;
@@ -59,20 +60,22 @@ final class Sifter {
         return aside || !due.isEmpty() || !starved.isEmpty();
     }
 
-    boolean isStarved(PutLane lane) {
-        return starved.contains(lane);
+    void noteTimeout(PutLane lane) {
+        if (starved.remove(lane)) {
+            add(lane);
+        }
     }
 
     void countResults(long moreBytes) {
         resultBytes += moreBytes;
         region.part.account.countRequests(moreBytes);
-        if (resultBytes == 0 && !starved.isEmpty()) {
+        if (moreBytes < 0 && (resultBytes == 0 || starvesVerdict) && !starved.isEmpty()) {
             wakeStarved();
         }
     }
 
     void add(PutLane lane) {
-        if (!lane.queued && (starved.isEmpty() || !isStarved(lane) || lane.isFirstStopped())) {
+        if (!lane.queued && (starved.isEmpty() || !starved.contains(lane) || lane.isFirstStopped())) {
             lane.queued = true;
             due.add(lane);
             run.schedule();
@@ -112,7 +115,7 @@ final class Sifter {
             return false;
         }
         Pipeline way = requireNonNull(lane.way);
-        if (way.hasTransformer() && resultBytes > 0 && !region.part.account.hasRoomToWait(true)) {
+        if (way.hasTransformer() && !hasRoomForResult(lane)) {
             starve(lane);
             return false;
         }
@@ -130,10 +133,17 @@ final class Sifter {
         return false;
     }
 
-    /** Its put may have timed out, and then waits no longer. */
+    /** A put that has timed out needs its result for its verdict, and soon gives it back. */
+    private boolean hasRoomForResult(PutLane lane) {
+        return resultBytes == 0
+                || region.part.account.hasRoomToWait(true)
+                || (lane.client.isClosing()
+                        && !region.part.account.of(Budget.Kind.REQUESTS).isOverdrawn());
+    }
+
     private void starve(PutLane lane) {
         starved.add(lane);
-        lane.client.sweep.schedule();
+        starvesVerdict |= lane.client.isClosing();
         if (!awaitsRoom) {
             awaitsRoom = true;
             region.part.account.of(Budget.Kind.REQUESTS).reserve(0, () -> {
@@ -146,6 +156,7 @@ final class Sifter {
     private void wakeStarved() {
         List<PutLane> woken = List.copyOf(starved);
         starved.clear();
+        starvesVerdict = false;
         woken.forEach(this::add);
     }
 

@@ -85,6 +85,7 @@ final class SourceFold extends Fold {
     @Override
     public boolean awaitsVerdict(Lane client) {
         PutLane lane = lanes.of(client);
-        return lane.isClosing() ? region.awaitsVerdict(lane) : !sifter.isStarved(lane);
+        sifter.noteTimeout(lane);
+        return !lane.isClosing() || region.awaitsVerdict(lane);
     }
 }
