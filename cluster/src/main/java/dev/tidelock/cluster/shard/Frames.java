@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.net.Transport;
@@ -25,11 +26,10 @@ final class Frames {
     }
 
     void send(int fromShard, long term, Turn.Frame frame) {
-        ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + frame.bytes().size());
-        frame.bytes().copyTo(message.position(HEADER_BYTES));
-        String server = address(fromShard, term, frame.shard(), message.array());
+        byte[] header = new byte[HEADER_BYTES];
+        String server = address(fromShard, term, frame.shard(), header);
         if (server != null) {
-            transport.send(server, Channels.FRAMES, message.array());
+            transport.send(server, Channels.FRAMES, UnsafeByteOperations.unsafeWrap(header).concat(frame.bytes()));
         }
     }
 

@@ -27,10 +27,12 @@ public final class Completions {
 
     private static final int TAG_BYTES = 1;
     private static final int FLAG_BYTES = TAG_BYTES + 1;
-    private static final int FIRST_CAPACITY = 16;
+    private static final int SPARE_CAPACITY = 8;
+private static final int MOST_FIRST_CAPACITY = 1024;
     private static final long[] NO_STEPS = {};
     private static final Value[] NO_ITEMS = {};
 
+    private final int firstCapacity;
     private long[] steps = NO_STEPS;
     private Value[] items = NO_ITEMS;
     private @Nullable Run first;
@@ -40,6 +42,19 @@ public final class Completions {
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
 
+    public Completions() {
+        this(SPARE_CAPACITY);
+    }
+
+    private Completions(int firstCapacity) {
+        this.firstCapacity = firstCapacity;
+    }
+
+    /** Empty ones for the same stream's next response, which is likely to be as large. */
+    public Completions next() {
+        return new Completions(SPARE_CAPACITY + Math.min(MOST_FIRST_CAPACITY, count + count / 4));
+    }
+
     /** {@code item} is null for a put. */
     public void add(long seq, long step, boolean negotiated, @Nullable Value item) {
         Run run = last;
@@ -47,7 +62,7 @@ public final class Completions {
             run = begin(new Run(seq, negotiated, item));
         }
         if (count == steps.length) {
-            steps = Arrays.copyOf(steps, Math.max(FIRST_CAPACITY, 3 * count));
+            steps = Arrays.copyOf(steps, Math.max(firstCapacity, 2 * count));
         }
         if (item != null) {
             items = items.length > count ? items : Arrays.copyOf(items, steps.length);

@@ -7,9 +7,6 @@ import java.io.OutputStream;
 
 /** A {@link Response} on its way to a client, as its completed operations and the {@code rest}. Nothing is added to it any more. */
 public record PortResponse(Completions completions, Response rest) {
-    /** Most of a longer item passes the buffer by, and so is copied only once. */
-    private static final int BUFFER_BYTES = 128;
-
     public static PortResponse of(Response whole) {
         return new PortResponse(new Completions(), whole);
     }
@@ -22,11 +19,9 @@ public record PortResponse(Completions completions, Response rest) {
         return completions.encodedBytes() + rest.getSerializedSize();
     }
 
-    public void writeTo(OutputStream target) throws IOException {
-        var out = CodedOutputStream.newInstance(target, BUFFER_BYTES);
+    public void writeTo(CodedOutputStream out) throws IOException {
         rest.writeTo(out);
         completions.writeTo(out);
-        out.flush();
     }
 
     public Response toMessage() {

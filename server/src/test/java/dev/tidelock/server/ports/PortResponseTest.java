@@ -1,5 +1,6 @@
 package dev.tidelock.server.ports;
 
+import com.google.protobuf.CodedOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,7 +28,9 @@ class PortResponseTest {
             }
             var response = new PortResponse(completions, rest);
             var bytes = new ByteArrayOutputStream();
-            response.writeTo(bytes);
+            var out = CodedOutputStream.newInstance(bytes);
+response.writeTo(out);
+out.flush();
 
             assertThat(Response.parseFrom(bytes.toByteArray()))
                     .isEqualTo(expected.build())
