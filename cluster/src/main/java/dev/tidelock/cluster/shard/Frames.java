@@ -29,7 +29,10 @@ final class Frames {
         byte[] header = new byte[HEADER_BYTES];
         String server = address(fromShard, term, frame.shard(), header);
         if (server != null) {
-            transport.send(server, Channels.FRAMES, UnsafeByteOperations.unsafeWrap(header).concat(frame.bytes()));
+            transport.send(
+                    server,
+                    Channels.FRAMES,
+                    UnsafeByteOperations.unsafeWrap(header).concat(frame.bytes()));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidelock.net.tcp;
 
 import com.google.common.base.Throwables;
+import dev.tidelock.net.BbrRenewal;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -40,6 +41,7 @@ abstract class Connection extends ByteToMessageDecoder {
     }
 
     static void configure(Channel channel) {
+        BbrRenewal.addIfNeeded(channel);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config()

@@ -3,6 +3,7 @@ package dev.tidelock.server.grpc;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.net.BbrRenewal;
 import dev.tidelock.server.api.AnswerClaim;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
@@ -89,6 +90,7 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
             Route route = new Route(channel.remoteAddress(), channel.localAddress());
             var client = new Client(new Outlet(), new ConnectionStreams(plan.connections, channel));
             channel.pipeline().addFirst(client.outlet(), client.streams());
+            BbrRenewal.addIfNeeded(channel);
             clients.put(route, client);
             channel.closeFuture().addListener(_ -> clients.remove(route, client));
         }

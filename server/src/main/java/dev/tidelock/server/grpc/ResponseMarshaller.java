@@ -1,12 +1,12 @@
 package dev.tidelock.server.grpc;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import com.google.protobuf.CodedOutputStream;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.server.ports.PortResponse;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

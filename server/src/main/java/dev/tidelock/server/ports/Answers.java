@@ -223,7 +223,7 @@ final class Answers implements Caller {
             rest.setRequestGapMs((int) Math.round(leadership.requestGapNanos() / 1e6));
         }
         var response = new PortResponse(completions, rest.build());
-completions = completions.next();
+        completions = completions.next();
         rest.clear();
         responseBytes = 0;
         urgent = false;

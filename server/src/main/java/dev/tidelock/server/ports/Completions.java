@@ -28,7 +28,7 @@ public final class Completions {
     private static final int TAG_BYTES = 1;
     private static final int FLAG_BYTES = TAG_BYTES + 1;
     private static final int SPARE_CAPACITY = 8;
-private static final int MOST_FIRST_CAPACITY = 1024;
+    private static final int MOST_FIRST_CAPACITY = 1024;
     private static final long[] NO_STEPS = {};
     private static final Value[] NO_ITEMS = {};
 

@@ -3,7 +3,6 @@ package dev.tidelock.server.ports;
 import com.google.protobuf.CodedOutputStream;
 import dev.tidelock.client.proto.Response;
 import java.io.IOException;
-import java.io.OutputStream;
 
 /** A {@link Response} on its way to a client, as its completed operations and the {@code rest}. Nothing is added to it any more. */
 public record PortResponse(Completions completions, Response rest) {

@@ -97,7 +97,7 @@ public final class FeedSession implements LocalCopy.Sink {
             sending.cancel(false);
         }
         var due = new PortResponse(gathered, Response.getDefaultInstance());
-gathered = gathered.next();
+        gathered = gathered.next();
         sending = null;
         hurried = false;
         return due;

@@ -1,9 +1,9 @@
 package dev.tidelock.server.ports;
 
-import com.google.protobuf.CodedOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.model.Value;
@@ -29,8 +29,8 @@ class PortResponseTest {
             var response = new PortResponse(completions, rest);
             var bytes = new ByteArrayOutputStream();
             var out = CodedOutputStream.newInstance(bytes);
-response.writeTo(out);
-out.flush();
+            response.writeTo(out);
+            out.flush();
 
             assertThat(Response.parseFrom(bytes.toByteArray()))
                     .isEqualTo(expected.build())
