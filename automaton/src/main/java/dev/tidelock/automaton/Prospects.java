@@ -69,12 +69,17 @@ public final class Prospects {
 
     /** The first wanted candidate through an end or a gate, whatever its rivals. It may throw {@link Patience.RanOut}. */
     public Optional<Candidate> candidate(int through, Predicate<Candidate> wanted) {
-        return find(through, false, wanted);
+        return find(through, null, wanted);
     }
 
     /** As {@link #candidate}, but none that a rival may rule out. No rival has a request that is only supposed. */
     public Optional<Candidate> step(int through, Predicate<Candidate> wanted) {
-        return find(through, true, wanted);
+        return find(through, Judge.Leniency.REASONS, wanted);
+    }
+
+    /** Such a step that has no rival at all. An automaton that sees only part of its region looks for no other. */
+    public Optional<Candidate> unrivalledStep(int through, Predicate<Candidate> wanted) {
+        return find(through, Judge.Leniency.NONE, wanted);
     }
 
     /** Such a step, in which the source's item could meet another end. In any other, the item is only dropped. */
@@ -106,7 +111,7 @@ public final class Prospects {
         return circuit.isBorder(atom) || circuit.kind[atom] == Kind.LOSSY || circuit.kind[atom] == Kind.PRIORITY_MERGER;
     }
 
-    private Optional<Candidate> find(int through, boolean judged, Predicate<Candidate> wanted) {
+    private Optional<Candidate> find(int through, Judge.@Nullable Leniency judged, Predicate<Candidate> wanted) {
         try {
             int unfit = 0;
             for (boolean begun = begin(through); begun && unfit < MOST_UNFIT && search.solve(); ) {
@@ -160,7 +165,7 @@ public final class Prospects {
     }
 
     /** The atom at which the candidate is ruled out, or counts on a transformer to fail. None if there is none. */
-    private int flaw(boolean judged) {
+    private int flaw(Judge.@Nullable Leniency judged) {
         Colouring colouring = search.colouring;
         boolean mayHaveRival = false;
         for (int change = 0; change < colouring.changes(); change++) {
@@ -172,13 +177,13 @@ public final class Prospects {
                 mayHaveRival |= isGate(atom) && !circuit.isBorder(atom);
             }
         }
-        if (!judged || !mayHaveRival || colouring.failure != null) {
+        if (judged == null || !mayHaveRival || colouring.failure != null) {
             return Circuit.NONE;
         }
         if (judge == null) {
             judge = new Judge(circuit, supposition, preferences, effort);
         }
-        return judge.objection(colouring, Judge.Leniency.REASONS);
+        return judge.objection(colouring, judged);
     }
 
     private Candidate describe() {

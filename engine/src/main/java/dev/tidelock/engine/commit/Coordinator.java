@@ -227,9 +227,12 @@ public final class Coordinator {
     void acknowledge(RoundId id, int shard) {
         decisions.acknowledge(id, shard);
         Round round = isOwn(id) ? fallen.get(id.number()) : null;
-        Piece piece = topology.piece(shard);
-        if (round != null && piece != null) {
-            releaseFallen(round, piece);
+        if (round != null) {
+            // The mirror may be out of the tree just now, and come back.
+            round.shares.keySet().stream()
+                    .filter(piece -> piece.shard() == shard)
+                    .toList()
+                    .forEach(piece -> releaseFallen(round, piece));
             if (round.shares.isEmpty()) {
                 fallen.remove(id.number());
             }

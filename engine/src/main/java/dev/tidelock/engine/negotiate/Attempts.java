@@ -73,6 +73,11 @@ final class Attempts {
         return attempted.stream();
     }
 
+    /** The ends of lower steps that an attempt relies on. They only look empty here, since they are out of the search. */
+    IntStream contestedEnds() {
+        return found.stream().filter(left::get);
+    }
+
     /** Whether the last search found no step, though it had every end that is within reach. */
     boolean isAtRest() {
         return exhausted && withheld.isEmpty() && left.isEmpty();

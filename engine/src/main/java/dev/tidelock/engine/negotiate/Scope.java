@@ -125,6 +125,10 @@ final class Scope {
             uses.put(step.partner(index), view.finder.lane(step.partner(index), step.partnerChoice(index)));
         }
         uses.keySet().removeIf(this::takesDeadLetters);
+        if (uses.keySet().stream().allMatch(end -> view.end(end).kind() == End.Kind.CELL)) {
+            // A lower candidate with the same cells may change nothing, and so be no step.
+            return false;
+        }
         return isDecidedBelow(
                 uses,
                 Set.copyOf(IntStream.range(0, step.reasons())
@@ -173,7 +177,7 @@ final class Scope {
                             new Below(uses, reasons, isAbsent),
                             end -> uses.containsKey(end + ownEnds),
                             new WorkLimit(view))
-                    .step(wanted.getFirst(), orLast(same))
+                    .unrivalledStep(wanted.getFirst(), orLast(same))
                     .filter(same)
                     .isPresent();
         } catch (Patience.RanOut _) {

@@ -105,14 +105,22 @@ final class Waits {
         private void giveUp() {
             helped.remove(lane.end);
             end();
+            if (keeps) {
+                // It was in vain for the step's other requests too, which would otherwise each wait in turn.
+                ends.stream().map(end -> view.end(end).first()).filter(Objects::nonNull).forEach(this::pause);
+            }
         }
 
         private void end() {
             timer.cancel();
             ends.forEach(waits::remove);
-            long nowTicket = context.ticket();
-            pauses.put(lane.end, new Pause(nowTicket, nowTicket + (keeps ? age(lane) : 0)));
+            pause(lane);
             planAfresh();
+        }
+
+        private void pause(Lane request) {
+            long nowTicket = context.ticket();
+            pauses.put(request.end, new Pause(nowTicket, nowTicket + (keeps ? age(request) : 0)));
         }
     }
 

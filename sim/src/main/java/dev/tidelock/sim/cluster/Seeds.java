@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
  */
 public final class Seeds {
     private static final int FAILURES_SHOWN = 20;
+    private static final int SEEDS_FOR_EACH_REPORT = 10_000;
 
     private final Map<String, Long> totals = new TreeMap<>();
     private final Map<Long, String> failures = new TreeMap<>();
@@ -29,7 +30,15 @@ public final class Seeds {
             System.out.println(simulation.apply(Long.parseLong(arguments[0])));
             return;
         }
-        Seeds seeds = run(simulation, Long.parseLong(arguments[0]), Long.parseLong(arguments[1]));
+        long first = Long.parseLong(arguments[0]);
+        long count = Long.parseLong(arguments[1]);
+        Seeds seeds = new Seeds();
+        for (long done = 0; done < count && !seeds.hasEnoughFailures(); done += SEEDS_FOR_EACH_REPORT) {
+            if (done > 0) {
+                System.err.printf("%d seeds so far; failed: %s%n", done, seeds.failures.keySet());
+            }
+            seeds.runAll(simulation, first + done, Math.min(SEEDS_FOR_EACH_REPORT, count - done));
+        }
         System.out.println(seeds);
         System.exit(seeds.failures.isEmpty() ? 0 : 1);
     }
@@ -41,8 +50,12 @@ public final class Seeds {
     /** Stops early once it has enough failures to show. */
     public static Seeds run(LongFunction<Simulation.Summary> simulation, long first, long count) {
         Seeds seeds = new Seeds();
-        LongStream.range(first, first + count).parallel().forEach(seed -> seeds.runOne(simulation, seed));
+        seeds.runAll(simulation, first, count);
         return seeds;
+    }
+
+    private void runAll(LongFunction<Simulation.Summary> simulation, long first, long count) {
+        LongStream.range(first, first + count).parallel().forEach(seed -> runOne(simulation, seed));
     }
 
     public synchronized Map<String, Long> totals() {
