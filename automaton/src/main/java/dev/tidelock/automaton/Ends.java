@@ -62,6 +62,11 @@ public interface Ends {
      */
     boolean certain(int end);
 
+    /** Whether a request at the end has spoilt the last step that relied on it. A step does without such a reason if it can. */
+    default boolean unstable(int end) {
+        return false;
+    }
+
     /** Since when a ready source or sink has waited, on a logical clock: the smallest has waited longest. */
     long since(int end);
 

@@ -4,6 +4,7 @@ import static dev.tidelock.automaton.Colouring.LOSE;
 import static dev.tidelock.automaton.Colouring.PASS;
 import static dev.tidelock.automaton.Colouring.PENDING;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -24,6 +25,9 @@ final class Judge {
         WAIVER
     }
 
+    /** Each costs two more judgements. */
+    private static final int MOST_DOUBTED_REASONS = 16;
+
     /** The ends on which the last acquittal rests. Some may be used by the candidate. */
     final IntSet reasons;
 
@@ -42,7 +46,7 @@ final class Judge {
 
     Judge(Circuit circuit, Ends ends, Decision.Preferences preferences, Effort effort) {
         this.circuit = circuit;
-        view = new View.Possible(circuit, ends);
+        view = new View.Possible(circuit, ends, new BitSet(0));
         reasons = new IntSet(circuit.ends);
         priorityReasons = new IntSet(circuit.ends);
         rivals = new Search(
@@ -76,6 +80,34 @@ final class Judge {
             priorityReasons.add(reasons.get(i));
         }
         return losers.isEmpty() ? Circuit.NONE : needlessLoser(candidate);
+    }
+
+    /** To be called after an acquittal. It finds one that needs fewer {@linkplain Ends#unstable unstable} ends, if there is one. */
+    void dropUnstableReasons(Colouring candidate, Leniency leniency) {
+        int end = unstableReasonAfter(Circuit.NONE);
+        try {
+            for (int tries = 0; end != Circuit.NONE && tries < MOST_DOUBTED_REASONS; tries++) {
+                view.doubted().set(end);
+                if (objection(candidate, leniency) != Circuit.NONE) {
+                    view.doubted().clear(end);
+                    int _ = objection(candidate, leniency);
+                }
+                end = unstableReasonAfter(end);
+            }
+        } finally {
+            view.doubted().clear();
+        }
+    }
+
+    private int unstableReasonAfter(int end) {
+        int next = Circuit.NONE;
+        for (int i = 0; i < reasons.size(); i++) {
+            int reason = reasons.get(i);
+            if (reason > end && (next == Circuit.NONE || reason < next) && view.ends().unstable(reason)) {
+                next = reason;
+            }
+        }
+        return next;
     }
 
     /** Whether the last acquittal says only that there is no rival, and so would stand with fewer requests. */

@@ -17,6 +17,7 @@ final class Overruled {
     private final IntSet mergers;
     private boolean contested;
     private boolean outranked;
+    private boolean impatient;
     private long calls;
 
     Overruled(Circuit circuit, Judge judge, Outlets outlets) {
@@ -33,8 +34,11 @@ final class Overruled {
         for (int i = 0; i < mergers.size(); i++) {
             waiting += seeds.behind(mergers.get(i));
         }
-        calls = waiting == 0 ? 0 : calls + (contested ? 1 : 0);
-        boolean impatient = contested && calls > (long) PATIENCE_IN_CALLS * waiting;
+        if (contested) {
+            // A seed may lack an end just now, so reasons stay due until they have been worked out in vain.
+            calls = impatient ? 0 : calls + 1;
+            impatient = calls > (long) PATIENCE_IN_CALLS * Math.max(1, waiting);
+        }
         if (impatient || waiting == loose.size()) {
             releaseAll(seeds);
         } else {
@@ -43,7 +47,6 @@ final class Overruled {
                 seeds.changed(mergers.get(i));
             }
         }
-        calls = impatient ? 0 : calls;
         contested = false;
         outranked = false;
         return impatient;

@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 /**
  * The reasons that three-colouring gives for the wires that do not flow in a candidate. A reason starts at an end that
  * is not ready, a rule that its cells disable, or a flow that excludes the wire. It may also run round a cycle in the
- * direction of flow, which says only that no item can arrive.
+ * direction of flow, which says only that no item can arrive. Rules can give an item that they have not got, so no such cycle runs through them.
  */
 final class Reasons {
     private final Circuit circuit;
@@ -31,7 +31,7 @@ final class Reasons {
         blockedReaders = new int[circuit.nodes];
         do {
             findUnsupplied();
-        } while (deriveAtInputs());
+        } while (derive());
     }
 
     /** Whether the wire's node gives its atom a reason. */
@@ -65,7 +65,7 @@ final class Reasons {
         while (!doubted.isEmpty()) {
             int wire = doubted.removeLast();
             int node = circuit.nodeOf[wire];
-            if (unsupplied.get(node) && !gives(wire)) {
+            if (unsupplied.get(node) && !(needsOrigin(wire) ? fromAtom.get(wire) : gives(wire))) {
                 unsupplied.clear(node);
                 for (int reader : circuit.readers[node]) {
                     int atom = circuit.atomOf[reader];
@@ -78,16 +78,21 @@ final class Reasons {
     }
 
     /** Returns whether it found a new reason. Reasons run against the flow here, so it goes backwards. */
-    private boolean deriveAtInputs() {
+    private boolean derive() {
         boolean grew = false;
         for (int wire = circuit.wires - 1; wire >= 0; wire--) {
-            if (circuit.isInput(wire) && !flows(wire) && !fromAtom.get(wire) && gives(wire)) {
+            if (needsOrigin(wire) && !flows(wire) && !fromAtom.get(wire) && gives(wire)) {
                 fromAtom.set(wire);
                 blockedReaders[circuit.nodeOf[wire]]++;
                 grew = true;
             }
         }
         return grew;
+    }
+
+    /** Whether the atom's reason on the wire must follow from others that are proven, and not only assumed. */
+    private boolean needsOrigin(int wire) {
+        return circuit.isInput(wire) || circuit.kind[circuit.atomOf[wire]] == Kind.RULES;
     }
 
     /** Whether the atom gives a reason on a wire that does not flow. */

@@ -257,6 +257,7 @@ final class SearchAutomaton implements Automaton {
             }
             int objection = judge.objection(candidate, leniency);
             if (objection == Circuit.NONE) {
+                judge.dropUnstableReasons(candidate, leniency);
                 if (step.wantsOptions() && judge.foundNoRival()) {
                     new OptionalTakes(search.flow).addTo(step, judge);
                 }
@@ -335,7 +336,10 @@ final class SearchAutomaton implements Automaton {
         served.clear();
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
-            if (atom != Circuit.NONE && circuit.kind[atom] != Kind.SINK) {
+            // An item on which an expression fails reaches no output, so none has had its turn.
+            if (atom != Circuit.NONE
+                    && circuit.kind[atom] != Kind.SINK
+                    && (circuit.kind[atom] != Kind.ROUTER || candidate.failure == null)) {
                 served.add(atom);
                 served.add(candidate.mode[atom]);
             }
@@ -401,6 +405,11 @@ final class SearchAutomaton implements Automaton {
         @Override
         public boolean drops(int end) {
             return ends.drops(end);
+        }
+
+        @Override
+        public boolean unstable(int end) {
+            return ends.unstable(end);
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.tidelock.automaton;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The terminals as one search is to see them: as they are, or as they might be. */
@@ -68,10 +69,11 @@ interface View {
         }
     }
 
-    /** What could fire if every terminal that cannot serve as a reason did its utmost. */
-    record Possible(Circuit circuit, Ends ends) implements View {
+    /** What could fire if every terminal that cannot serve as a reason, or is doubted, did its utmost. */
+    record Possible(Circuit circuit, Ends ends, BitSet doubted) implements View {
         boolean known(int terminal) {
             return terminal < circuit.ends
+                    && !doubted.get(terminal)
                     && ends.certain(terminal)
                     && (ends.ready(terminal)
                             || (circuit.kind[terminal] != Kind.CELL

@@ -9,7 +9,6 @@ import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Runs;
-import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RoundId;
@@ -50,9 +49,6 @@ public final class Coordinator {
 
     private static final long PAUSE_NANOS_PER_HOP = TimeUnit.MICROSECONDS.toNanos(75);
 
-    /** How long a round waits for the places that it counts on, beyond the time of its votes. */
-    private static final long ROOM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     private static final Comparator<Round> BY_NEXT_STEP = Comparator.comparingLong(
             round -> round.holds.get(round.committedHolds).stepId());
 
@@ -64,6 +60,7 @@ public final class Coordinator {
     private final EarlyVotes earlyVotes;
     private final SecondLooks looks;
     private final Precedence precedence;
+    private final RoomWaits roomWaits;
     private final Map<Long, Round> undecided = new LinkedHashMap<>();
 
     /** Rounds that fell short. Their mirrors stay broken until the fragment has let go too, and offered afresh. */
@@ -97,6 +94,7 @@ public final class Coordinator {
         this.looks = new SecondLooks(region, topology, relay);
         this.context = region.context;
         this.precedence = new Precedence(context);
+        this.roomWaits = new RoomWaits(context, undecided.values(), this::reconsider);
         this.closeRounds = new Chore(context.reporting::add, this::closeRounds);
         this.watch = new Chore(context.timers.afterMillis(10), this::watch);
     }
@@ -304,6 +302,7 @@ public final class Coordinator {
                 }
             }
             if (!round.decided && !round.open && round.yetToVote.isEmpty()) {
+                roomWaits.limit(round, owedPlaces.keySet());
                 round.expectedRoom.forEach((sink, places) -> owedPlaces.merge(sink, places, Integer::sum));
             }
         }
@@ -547,10 +546,6 @@ public final class Coordinator {
         }
         for (Round round : undecided.values()) {
             long ageNanos = context.nowNanos - round.askedNanos;
-            if (!round.expectedRoom.isEmpty() && ageNanos > ROOM_WAIT_NANOS + VoteTiming.usualNanos(round.shares)) {
-                round.expectedRoom.clear();
-                reconsider();
-            }
             if (round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 looks.letOthersGo(round);
                 if (round.boundEarly) {

@@ -105,6 +105,9 @@ public final class Round {
     /** How many places it needs at each sink that had none free when a step was planned. */
     final Map<LiveEnd, Integer> expectedRoom = new HashMap<>(0);
 
+    /** See {@link RoomWaits}. */
+    boolean isRoomWaitTimed;
+
     /** It has given up its reservations, so that a silent participant keeps nobody else from a sink. */
     boolean overdue;
 

@@ -72,6 +72,9 @@ public abstract class LiveEnd {
 
     public boolean broken;
 
+    /** Whether a request has come or gone while it was a reason, since it last was one for a step that happened. */
+    public boolean unstable;
+
     /** For a buffer's reading end: its items may come back to it within this shard. */
     public boolean onRing;
 
@@ -296,6 +299,7 @@ public abstract class LiveEnd {
             case REASON -> {
                 reasons--;
                 pastReasons++;
+                unstable &= !happened;
             }
             case ROOM -> reserved -= hold.steps();
         }
@@ -340,6 +344,7 @@ public abstract class LiveEnd {
     /** The lane's first free position has come or gone other than by a step. */
     void stirred(Lane lane) {
         history.stirs++;
+        unstable |= reasons > 0;
         if (sifting != null && reasons > 0 && lane.isFree()) {
             sifting.arrived(lane.item(lane.cursor));
         }

@@ -63,8 +63,8 @@ final class Closings {
     private final Coordinator coordinator;
     private final Chore judge;
 
-    /** A verdict takes room from a pool, so it must follow this turn's shares. */
-    private final Chore tellPools;
+    /** A verdict must follow this turn's shares, which may count on its pool's room, or name its request as a partner. */
+    private final Chore tellHomes;
 
     private final SequencedMap<Lane, Closing> closing = new LinkedHashMap<>(0);
     private final Set<Lane> untold = new LinkedHashSet<>(0);
@@ -74,7 +74,7 @@ final class Closings {
         this.region = negotiation.region;
         this.coordinator = negotiation.commit.coordinator;
         this.judge = new Chore(region.context.sweeping::add, this::judge);
-        this.tellPools = new Chore(region.context.closing::add, () -> tellHomes(true));
+        this.tellHomes = new Chore(region.context.closing::add, this::tellHomes);
     }
 
     /** The lane is closing. If it has had a verdict, its request may have been repeated since, and has it again. */
@@ -157,9 +157,8 @@ final class Closings {
         if (!closing.isEmpty() && negotiation.isPlanning()) {
             judgeAll(negotiation.view());
         }
-        tellHomes(false);
         if (!untold.isEmpty()) {
-            tellPools.schedule();
+            tellHomes.schedule();
         }
     }
 
@@ -225,7 +224,14 @@ final class Closings {
         if (!holds && !isRoot) {
             return false;
         }
+        long heardTicket = requireNonNull(closing.get(lane)).ticket;
         Outlook outlook = new Outlook(view) {
+            /** A rival's next item is worth waiting for, unless its backlog has gone first once already. */
+            @Override
+            public boolean certain(int end) {
+                return awaitsItems(view.end(end)) ? view.end(end).servedTicket < heardTicket : super.certain(end);
+            }
+
             @Override
             public @Nullable Value item(int end, int choice) {
                 if (end != port.viewIndex) {
@@ -234,7 +240,6 @@ final class Closings {
                 return choice == 0 ? lane.item(index) : null;
             }
         };
-        long heardTicket = requireNonNull(closing.get(lane)).ticket;
         IntPredicate expected = end -> isAboutToOffer(view.end(end)) || view.waits.isExpectedBack(end, heardTicket);
         Prospects prospects = view.scope.prospects().given(outlook, expected, limit);
         if (prospects.candidate(port.viewIndex, _ -> true).isEmpty()) {
@@ -252,7 +257,11 @@ final class Closings {
 
     /** What a round that fell short has held will be offered again, and so will items that are on their way. */
     private static boolean isAboutToOffer(LiveEnd end) {
-        return end.broken || (end.awaitsItems() && !end.hasSupply() && Outlook.isInService(end));
+        return end.broken || awaitsItems(end);
+    }
+
+    private static boolean awaitsItems(LiveEnd end) {
+        return end.awaitsItems() && !end.hasSupply() && Outlook.isInService(end);
     }
 
     /** Whether its first free request is closing, and no round holds an earlier one of the same client. */
@@ -277,11 +286,9 @@ final class Closings {
         return true;
     }
 
-    private void tellHomes(boolean ofPools) {
+    private void tellHomes() {
         Map<Piece, Messages.Loans.Builder> byHome = new LinkedHashMap<>();
-        for (Lane lane :
-                untold.stream().filter(any -> any.isPooled() == ofPools).toList()) {
-            untold.remove(lane);
+        for (Lane lane : untold) {
             region.context.count(Counter.VERDICTS);
             byHome.computeIfAbsent(
                             lane.end.piece, home -> Messages.Loans.newBuilder().addAllRoute(home.route))
@@ -290,7 +297,7 @@ final class Closings {
                             .setLane(lane.id)
                             .setLimit(lane.dismissedLimit()));
         }
-
+        untold.clear();
         byHome.values().forEach(loans -> negotiation.forward(loans.build()));
     }
 }

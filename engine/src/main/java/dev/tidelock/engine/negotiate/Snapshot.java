@@ -30,6 +30,7 @@ final class Snapshot implements Ends {
     private record State(
             boolean ready,
             boolean certain,
+            boolean unstable,
             boolean free,
             long since,
             List<Head> heads,
@@ -74,6 +75,11 @@ final class Snapshot implements Ends {
     @Override
     public boolean certain(int end) {
         return states.get(end).certain();
+    }
+
+    @Override
+    public boolean unstable(int end) {
+        return states.get(end).unstable();
     }
 
     @Override
@@ -169,6 +175,7 @@ final class Snapshot implements Ends {
         return new State(
                 view.ready(index),
                 view.certain(index),
+                view.unstable(index),
                 !view.drops(index),
                 view.since(index),
                 heads,

@@ -214,7 +214,12 @@ final class Survey {
         Want standing = end.want == Want.ASK ? Want.NOTHING : end.want;
         return standing.compareTo(enough) < 0
                 && watches.getOrDefault(index, Want.NOTHING).compareTo(enough) < 0
-                && Outlook.isInService(end);
+                && (Outlook.isInService(end) || awaitsRoom(end));
+    }
+
+    /** A lossy sink that may not lose, since its buffer is being emptied, lacks room like any other. */
+    private static boolean awaitsRoom(LiveEnd end) {
+        return end.definition.lossy() && !end.isWanted() && !Outlook.isInService(end);
     }
 
     /** The holder of an end above answers for its steps, until it has returned it. */
@@ -222,6 +227,7 @@ final class Survey {
         Sieve sieve = sieve(index, want);
         return view.end(index).custody == Custody.ABOVE
                 || !view.end(index).hasSupply()
+                || awaitsRoom(view.end(index))
                 || (sieve != null && new Sifting(view.end(index), sieve).isClear());
     }
 

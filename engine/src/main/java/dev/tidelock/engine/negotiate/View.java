@@ -144,6 +144,11 @@ final class View implements Ends {
     }
 
     @Override
+    public boolean unstable(int end) {
+        return ends[end].unstable && ends[end].reasons == 0;
+    }
+
+    @Override
     public long since(int end) {
         Lane first = ends[end].first();
         return first == null ? ends[end].servedTicket : first.since;

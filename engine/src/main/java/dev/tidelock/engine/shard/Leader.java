@@ -145,7 +145,7 @@ final class Leader implements Engine {
     }
 
     private void listen(long nowNanos) {
-        context.nowNanos = nowNanos;
+        context.advanceTo(nowNanos);
         context.timers.start(nowNanos);
         context.links.deliver(nowNanos);
     }

@@ -57,9 +57,16 @@ public final class Context {
     private long lingerUntilNanos = Long.MAX_VALUE;
     private long recordsCut;
     private long recordsSaved;
+
+    /** When the record was cut that has committed since the time was last read. */
+    private OptionalLong untimedCutNanos = OptionalLong.empty();
+
     private long tickets;
     private long rounds;
     public long nowNanos;
+
+    /** How long the last record took to commit. */
+    public long commitNanos;
 
     /** See {@link dev.tidelock.engine.Engine#untoldAnswers}. */
     public int untoldAnswers;
@@ -86,6 +93,14 @@ public final class Context {
 
     public long term() {
         return term;
+    }
+
+    public void advanceTo(long nanos) {
+        nowNanos = nanos;
+        if (untimedCutNanos.isPresent()) {
+            commitNanos = nanos - untimedCutNanos.getAsLong();
+            untimedCutNanos = OptionalLong.empty();
+        }
     }
 
     /** The clock by which requests are served longest-waiting first. It follows the time, and never gives a tie. */
@@ -149,7 +164,11 @@ public final class Context {
         recordsCut++;
         recordIsUrgent = false;
         lingerUntilNanos = Long.MAX_VALUE;
-        afterCommit.add(() -> recordsSaved++);
+        long cutNanos = nowNanos;
+        afterCommit.add(() -> {
+            recordsSaved++;
+            untimedCutNanos = OptionalLong.of(cutNanos);
+        });
         List<Runnable> taken = afterCommit;
         afterCommit = new ArrayList<>();
         return taken;

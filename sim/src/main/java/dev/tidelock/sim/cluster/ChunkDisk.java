@@ -3,6 +3,10 @@ package dev.tidelock.sim.cluster;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.model.Value;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.Effect;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -21,17 +25,26 @@ final class ChunkDisk {
     private final SplittableRandom random;
     private final boolean seals;
 
+    /** The chunks that have been asked for, and not yet read with success. */
+    private final Map<Chunk, Long> readsBegunNanos = new HashMap<>();
+
     ChunkDisk(World world, SplittableRandom random) {
         this.world = world;
         this.random = random;
         this.seals = random.nextBoolean();
     }
 
+    /** How long the disk has kept a leader waiting for that item. */
+    long readingNanos(Items items, long index) {
+        long nowNanos = world.clock.nanos();
+        return ChunkFiles.describe(items, index) instanceof Effect.AppendChunk sealed
+                ? nowNanos - readsBegunNanos.getOrDefault(sealed.chunk(), nowNanos)
+                : 0;
+    }
+
     ChunkIo connect(Consumer<Runnable> inputs) {
         long chunkBytes = random.nextBoolean() ? 1 : OVER_ONE_ITEM_BYTES;
-        // The bound on waiting leaves out the disk's time.
-        long slowestNanos =
-                world.pace.steady() ? Clock.MILLISECOND : (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
+        long slowestNanos = (random.nextInt(4) == 0 ? 100 : 3) * Clock.MILLISECOND;
         return new ChunkIo() {
             private long writes;
             private long largeUntilNanos = Long.MIN_VALUE;
@@ -56,11 +69,18 @@ final class ChunkDisk {
 
             @Override
             public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
-                answer("read", () -> loaded.accept(world.chunks.read(chunk)), failed);
+                readsBegunNanos.putIfAbsent(chunk, world.clock.nanos());
+                answer(
+                        "read",
+                        () -> {
+                            readsBegunNanos.remove(chunk);
+                            loaded.accept(world.chunks.read(chunk));
+                        },
+                        failed);
             }
 
             private void answer(String call, Runnable succeeded, Runnable failed) {
-                boolean fails = !world.pace.steady() && random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
+                boolean fails = random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
                 if (fails) {
                     world.count("chunk's " + call + " fails");
                 }

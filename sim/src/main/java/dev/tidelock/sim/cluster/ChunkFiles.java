@@ -46,9 +46,14 @@ final class ChunkFiles implements ChunkSink {
 
     /** Whether it is loose or sealed. */
     Value item(Items items, long index) {
-        return Iterables.get(items.describe(0, index, index + 1), 0) instanceof Effect.AppendChunk sealed
+        return describe(items, index) instanceof Effect.AppendChunk sealed
                 ? read(sealed.chunk()).get(sealed.skip())
                 : items.at(index);
+    }
+
+    /** The effect that would append that item. */
+    static Effect describe(Items items, long index) {
+        return Iterables.get(items.describe(0, index, index + 1), 0);
     }
 
     @Override

@@ -166,16 +166,16 @@ final class ProgressOracle {
         if (pop.keyed() != null && pop.items().size() == 0) {
             return null;
         }
-        long index = pop.items().start();
+        return withHead(pop)
+                .map(end -> world.chunks.item(end.items(), pop.items().start()))
+                .orElse(null);
+    }
+
+    private Optional<EndStore> withHead(EndStore pop) {
         return pop.items().size() > 0
-                ? world.chunks.item(pop.items(), index)
-                : stored(
-                                buffer(pop.end()).writerShard(),
-                                End.Kind.PUSH,
-                                pop.end().name())
-                        .filter(push -> push.items().end() > index)
-                        .map(push -> world.chunks.item(push.items(), index))
-                        .orElse(null);
+                ? Optional.of(pop)
+                : stored(buffer(pop.end()).writerShard(), End.Kind.PUSH, pop.end().name())
+                        .filter(push -> push.items().end() > pop.items().start());
     }
 
     final class State implements Ends {
@@ -248,6 +248,14 @@ final class ProgressOracle {
         @Override
         public @Nullable Value cell(int index) {
             return ends.get(index).content();
+        }
+
+        /** How long a read of the end's first item has taken so far. */
+        long readingNanos(int index) {
+            EndStore pop = ends.get(index);
+            return pop.end().kind() == End.Kind.POP && head(pop) != null
+                    ? world.disk.readingNanos(withHead(pop).orElseThrow().items(), pop.items().start())
+                    : 0;
         }
 
         /** What is first in each of an end's lanes. */

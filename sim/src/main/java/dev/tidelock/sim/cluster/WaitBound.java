@@ -168,11 +168,14 @@ final class WaitBound {
                     && world.auditor.settlement(head.client(), head.position()) == null;
         }
 
-        private void checkServed(Head request, Set<Head> present, List<Head> used, Ends state) {
+        private void checkServed(Head request, Set<Head> present, List<Head> used, ProgressOracle.State state) {
+            // No engine can deliver an item sooner than its disk does. That excuses no other step.
+            IntPredicate isStalled = end -> state.readingNanos(end) > roundTrips.nanos();
             List<Head> others = present.stream()
                     .filter(head -> head.end() != request.end() || head.equals(request))
+                    .filter(head -> !isStalled.test(head.end()))
                     .toList();
-            boolean waits = step(request.end(), others, state::certain, step -> isInTime(step, others))
+            boolean waits = step(request.end(), others, isStalled.negate().and(state::certain), step -> isInTime(step, others))
                             .isPresent()
                     && used.stream()
                             .noneMatch(head -> head.end() == request.end() || sharesStep(request, head, others));

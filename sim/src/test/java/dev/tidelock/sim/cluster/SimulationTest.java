@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 1);
@@ -56,6 +58,13 @@ class SimulationTest {
         assertThat(seeds.totals())
                 .extractingByKeys("folded_needs", "folded_drops", "held_drops", "pooled_holds", "pool_verdicts")
                 .doesNotContain(0L);
+    }
+
+    /** Each draws a rare connector that once broke a rule of its own. */
+    @ParameterizedTest
+    @ValueSource(longs = {9869, 18550, 200614, 234099, 265760, 355117, 371534, 485959, 522639})
+    void soDoTheRareOnes(long seed) {
+        assertThat(Seeds.run(Simulation::runCalm, seed, 1).failures()).isEmpty();
     }
 
     @Test
