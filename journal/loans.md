@@ -92,13 +92,14 @@ With such regions in it, the bound found a stall of 1 s in 1 of 2,000 seeds. A r
 
 **A wrong answer.** With buffers on disk, a take timed out although the next item was only being read. A lane's offer now says that it has `more`, and
 `Closings` supposes such an end ready. Only a request that has a step with it waits. The timed simulator also broke its bound in 5 of 2,000 seeds, with a disk that took 100 ms or failed.
-Two of those were rounds that waited 250 ms for a stalled reader's places. That wait keeps a full pipeline from being voided, so it stays, outside the bound.
+Two of those were rounds that waited 250 ms for a stalled reader's places. [Rare seeds](rare-seeds.md) says what became of both.
 
 ## Order
 
 - **Steps that lose.** A round with an absence has one instant, so its steps cannot be interleaved with another's. It is now a wave by itself, which later steps at its sink join.
 - **Chains of routers.** A longer walk in `Outlets` costs the square of the chain in time and memory. `Wiring` joins routers that feed each other, which passes with 3,000.
-  With a filter between each two, the limit of 30 remains. That needs a router's queue to stand for a sink in the one before it.
+  With a filter between each two, an output that leads to over 64 wires now asks `OldestSinks`. Each node notes its oldest sink, and a step corrects only the nodes that noted its own.
+  Sorting all sinks for each step was weighed, and would have made a tree of routers cost its width.
 
 ## Equal turns
 

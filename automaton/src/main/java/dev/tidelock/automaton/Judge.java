@@ -103,7 +103,9 @@ final class Judge {
         int next = Circuit.NONE;
         for (int i = 0; i < reasons.size(); i++) {
             int reason = reasons.get(i);
-            if (reason > end && (next == Circuit.NONE || reason < next) && view.ends().unstable(reason)) {
+            if (reason > end
+                    && (next == Circuit.NONE || reason < next)
+                    && view.ends().unstable(reason)) {
                 next = reason;
             }
         }

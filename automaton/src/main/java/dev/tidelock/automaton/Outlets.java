@@ -3,6 +3,7 @@ package dev.tidelock.automaton;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Outlets {
     private static final int MAX_WIRES_WALKED = 64;
 
-    /** A walk goes that much further for each output of a wide router, so that it reaches the readers. */
-    private static final int WIRES_PER_OUTPUT = 4;
-
-    private static final int MAX_WIRES_OF_ROUTERS = 4096;
-
     /**
      * Some terminals that must be ready for a wire to flow, and some sinks that its item may reach.
      *
      * @param floors for each sink, the age that it has counted with since the wire passed it over
-     * @param hasMore whether the walk may have left sinks out
+     * @param hasMore whether the walk may have left sinks out, so that {@link OldestSinks} answers for them all
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Outlook(int[] required, int[] sinks, long[] floors, boolean hasMore) {}
@@ -37,6 +33,8 @@ final class Outlets {
     private final long[] servedSince;
     private final long[] servedSerial;
     private final IntSet walked;
+    private final IntConsumer refreshIfListed = this::refreshIfListed;
+    private @Nullable OldestSinks oldestSinks;
     private boolean walkWasCutShort;
 
     Outlets(Circuit circuit, View view, Ages ages) {
@@ -76,7 +74,7 @@ final class Outlets {
     }
 
     boolean hasSinks(int wire) {
-        return outlook(wire).sinks().length > 0;
+        return outlook(wire).sinks().length > 0 || outlook(wire).hasMore();
     }
 
     /** Orders outputs of one router. */
@@ -86,6 +84,9 @@ final class Outlets {
 
     /** Takes in a change of an end, and adds the routers that it may have unblocked. */
     void changed(int end, IntSet routers) {
+        if (oldestSinks != null) {
+            oldestSinks.changed(end, refreshIfListed);
+        }
         IntList wires = wiresByTerminal.get(end);
         for (int i = 0; wires != null && i < wires.size(); i++) {
             refresh(wires.get(i));
@@ -113,11 +114,14 @@ final class Outlets {
                 outlook.floors()[i] = ages.latest();
             }
         }
+        if (outlook.hasMore()) {
+            oldestSinks().served(circuit.nodeOf[wire], usedEnds);
+        }
         servedSince[wire] = ages.latest();
         servedSerial[wire] = ages.nextSerial();
         int router = circuit.atomOf[wire];
         if (queues.queueOf(wire) == router) {
-            queues.put(router, wire, sinks.length == 0 ? servedSince[wire] : queues.since(wire), servedSerial[wire]);
+            queues.put(router, wire, hasSinks(wire) ? queues.since(wire) : servedSince[wire], servedSerial[wire]);
         }
     }
 
@@ -130,12 +134,25 @@ final class Outlets {
             }
         }
         int[] sinks = outlook.sinks();
-        long since = Ages.NEVER - 1;
+        long since = outlook.hasMore() ? oldestSinks().since(circuit.nodeOf[wire]) : OldestSinks.NOT_WAITING;
         for (int i = 0; i < sinks.length; i++) {
             since = Math.min(since, Math.max(ages.since(sinks[i]), outlook.floors()[i]));
         }
-        // What has no clock in sight takes its turn.
-        return sinks.length == 0 || (outlook.hasMore() && since == Ages.NEVER - 1) ? servedSince[wire] : since;
+        // What has no clock takes its turn.
+        return hasSinks(wire) ? since : servedSince[wire];
+    }
+
+    private OldestSinks oldestSinks() {
+        if (oldestSinks == null) {
+            oldestSinks = new OldestSinks(circuit, ages);
+        }
+        return oldestSinks;
+    }
+
+    private void refreshIfListed(int wire) {
+        if (queues.queueOf(wire) != Queues.NONE && outlook(wire).hasMore()) {
+            refresh(wire);
+        }
     }
 
     /** Returns whether the wire's place changed. */
@@ -179,11 +196,12 @@ final class Outlets {
         if (outlook == null) {
             int[] required = walk(circuit.nodeOf[wire], true);
             int[] reached = walk(circuit.nodeOf[wire], false);
+            boolean hasMore = walkWasCutShort && oldestSinks().since(circuit.nodeOf[wire]) != Ages.NEVER;
             // An item that is only drained serves the writers that it meets.
-            int[] sinks = reached.length == 0 ? required : reached;
+            int[] sinks = hasMore ? IntList.NONE : reached.length == 0 ? required : reached;
             long[] floors = new long[sinks.length];
             Arrays.fill(floors, Long.MIN_VALUE);
-            outlook = new Outlook(required, sinks, floors, walkWasCutShort);
+            outlook = new Outlook(required, sinks, floors, hasMore);
             outlooks[wire] = outlook;
         }
         return outlook;
@@ -195,7 +213,6 @@ final class Outlets {
         walked.clear();
         walked.add(start);
         int budget = MAX_WIRES_WALKED;
-        int spare = MAX_WIRES_OF_ROUTERS;
         for (int i = 0; i < walked.size() && budget > 0; i++) {
             int[] readers = circuit.readers[walked.get(i)];
             for (int reader = 0; reader < readers.length && budget > 0; reader++, budget--) {
@@ -209,12 +226,6 @@ final class Outlets {
                 } else if (!required || kind == Kind.SYNC || kind == Kind.PRIORITY_MERGER) {
                     for (int out = circuit.firstOutput[atom]; out < circuit.firstWire[atom + 1]; out++) {
                         walked.add(circuit.nodeOf[out]);
-                    }
-                    int outputs = circuit.firstWire[atom + 1] - circuit.firstOutput[atom];
-                    if (kind == Kind.ROUTER && outputs > 2) {
-                        int more = Math.min(spare, WIRES_PER_OUTPUT * outputs);
-                        budget += more;
-                        spare -= more;
                     }
                 }
             }

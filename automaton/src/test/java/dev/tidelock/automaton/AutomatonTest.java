@@ -93,6 +93,17 @@ class AutomatonTest {
     }
 
     @Test
+    void aStepReliesOnAnUnstableEndOnlyIfItMust() {
+        rig.add(LOSSY, "a", "m").add(SYNC, "m", "b").add(SYNC, "m", "c").ports("a", "b c");
+        rig.unstable.add("b");
+        assertThat(rig.request("a").fire()).isEqualTo("a because c");
+        rig.unstable.clear();
+        rig.unstable.add("c");
+        assertThat(rig.request("a").fire()).isEqualTo("a because b");
+        assertThat(rig.request("a b").fire()).isEqualTo("a because c");
+    }
+
+    @Test
     void lossyLosesOnlyForACertainReason() {
         rig.add(LOSSY, "a", "b").add(LOSSY, "a", "c").ports("a", "b c");
         assertThat(rig.request("a b").fire()).isEqualTo("a b=a because c");

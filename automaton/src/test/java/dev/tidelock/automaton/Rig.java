@@ -20,6 +20,8 @@ final class Rig implements Ends {
     private record Request(Value item, long since) {}
 
     final Step step = new Step();
+    final Set<String> unstable = new HashSet<>();
+
     /** How often the automaton has asked whether an end is ready. */
     long looks;
 
@@ -168,6 +170,11 @@ final class Rig implements Ends {
     @Override
     public boolean drops(int end) {
         return requests.get(end).isEmpty();
+    }
+
+    @Override
+    public boolean unstable(int end) {
+        return unstable.contains(ends.get(end).name());
     }
 
     @Override

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writing or reading end of a buffer. Its one lane is the buffer's free places, or its items. */
 public final class BufferEnd extends OwnEnd {
-    /** How long it waits for a coordinator that it has had to refuse, whose request may have gone meanwhile. */
+    /** How long it waits for a coordinator that it has had to refuse, if no decision comes from that. */
     private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Each refused put may cost an evaluation for each. */
@@ -405,7 +405,7 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public void needRefused() {
         blockers().filter(other -> other.yielding == null).forEach(other -> {
-            other.startYielding();
+            other.startYielding(RETURN_NANOS);
             other.changed();
         });
     }
@@ -417,10 +417,22 @@ public final class BufferEnd extends OwnEnd {
         }
     }
 
-    private void startYielding() {
-        yielding = region.context.timers.after(RETURN_NANOS, () -> {
-            if (reasons > 0 && region.part.isAlive()) {
-                startYielding();
+    @Override
+    public void expectRetryWithin(long nanos) {
+        for (BufferEnd other : affected) {
+            if (other.yielding != null) {
+                other.yielding.cancel();
+                other.startYielding(nanos);
+            }
+        }
+    }
+
+    /** It goes on until no round has relied on this end for that long. */
+    private void startYielding(long nanos) {
+        boolean isReason = reasons > 0;
+        yielding = region.context.timers.after(nanos, () -> {
+            if (isReason && region.part.isAlive()) {
+                startYielding(nanos);
             } else {
                 stopYielding();
             }

@@ -227,7 +227,7 @@ public final class Coordinator {
         Round round = isOwn(id) ? fallen.get(id.number()) : null;
         if (round != null) {
             // The mirror may be out of the tree just now, and come back.
-            round.shares.keySet().stream()
+            round.shares.stream()
                     .filter(piece -> piece.shard() == shard)
                     .toList()
                     .forEach(piece -> releaseFallen(round, piece));

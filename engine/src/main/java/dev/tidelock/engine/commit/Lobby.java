@@ -8,7 +8,9 @@ import dev.tidelock.engine.turn.Chain;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,10 +18,18 @@ import java.util.Set;
  * the share's own coordinator relies on buffers too, each could wait for the other. Then only the one that outranks the other waits.
  */
 final class Lobby {
+    /** One would do for a coordinator that plans at once. */
+    private static final int ROUND_TRIPS_TO_RETRY = 2;
+
+    private record Refusal(RoundId round, long nanos) {}
+
     private record Share(RoundId round, List<OwnEnd> awaited, Runnable prepare) {}
 
     private final Region region;
     private final List<Share> shares = new ArrayList<>(0);
+
+    /** By end, the last share that might not wait for it. */
+    private final Map<OwnEnd, Refusal> refusals = new LinkedHashMap<>(0);
 
     Lobby(Region region) {
         this.region = region;
@@ -29,10 +39,12 @@ final class Lobby {
     void enter(RoundId round, boolean reliesOnBuffers, List<Messages.Need> needs, Runnable prepare) {
         List<OwnEnd> awaited = new ArrayList<>(0);
         for (Messages.Need need : needs) {
-            if (region.own.offeredEnds().get(need.getEnd()) instanceof OwnEnd end
-                    && end.isBlockedBriefly()
-                    && (!reliesOnBuffers || end.outranksBlocker(Chain.of(round)))
-                    && !awaited.contains(end)) {
+            if (!(region.own.offeredEnds().get(need.getEnd()) instanceof OwnEnd end) || !end.isBlockedBriefly()) {
+                continue;
+            }
+            if (reliesOnBuffers && !end.outranksBlocker(Chain.of(round))) {
+                refusals.put(end, new Refusal(round, region.context.nowNanos));
+            } else if (!awaited.contains(end)) {
                 awaited.add(end);
                 end.needRefused();
             }
@@ -44,7 +56,21 @@ final class Lobby {
         }
     }
 
-    void abort(RoundId round) {
+    /** The decision of a round that was refused shows how soon its coordinator can try again. */
+    void decided(RoundId round) {
+        if (refusals.isEmpty() && shares.isEmpty()) {
+            return;
+        }
+        refusals.forEach((end, refusal) -> {
+            if (refusal.round.equals(round)) {
+                long roundTripNanos = region.context.nowNanos - refusal.nanos + region.context.commitNanos;
+                end.expectRetryWithin(ROUND_TRIPS_TO_RETRY * roundTripNanos);
+            }
+        });
+        refusals.values().removeIf(refusal -> refusal.round.equals(round));
+        shares.stream()
+                .filter(share -> share.round.equals(round))
+                .forEach(share -> share.awaited.forEach(OwnEnd::needMet));
         if (shares.removeIf(share -> share.round.equals(round))) {
             region.schedule();
         }

@@ -233,8 +233,8 @@ final class Participant {
 
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
         Prepared share = inDoubt.get(round);
+        lobby.decided(round);
         if (share == null) {
-            lobby.abort(round);
             // The coordinator forgets its copy of a share once that is acknowledged.
             if (prefix == 0 || !recoveries.containsKey(round.shard())) {
                 acknowledge(round, prefix, routeBack);

@@ -13,7 +13,7 @@ import java.util.Set;
  * others wait behind older steps.
  */
 final class RoomWaits {
-    /** With no place, a round's requests need the rest of the bound for another step. With some, it waits as long again. */
+    /** With no place, a round's requests need the rest of the bound for another step. With some, it waits one more. */
     private static final int ROUND_TRIPS = 2;
 
     private final Context context;
@@ -32,9 +32,9 @@ final class RoomWaits {
                 && !round.isRoomWaitTimed
                 && Collections.disjoint(awaitedSinks, round.expectedRoom.keySet())) {
             round.isRoomWaitTimed = true;
-            afterWait(round, () -> {
+            afterWait(round, ROUND_TRIPS, () -> {
                 if (round.expectedRoom.keySet().stream().allMatch(sink -> sink.free > 0)) {
-                    afterWait(round, () -> giveUp(round));
+                    afterWait(round, 1, () -> giveUp(round));
                 } else {
                     giveUp(round);
                 }
@@ -42,9 +42,9 @@ final class RoomWaits {
         }
     }
 
-    private void afterWait(Round round, Runnable ifUndecided) {
+    private void afterWait(Round round, int roundTrips, Runnable ifUndecided) {
         long roundTripNanos = Math.max(VoteTiming.usualNanos(round.shares), context.commitNanos);
-        context.timers.after(ROUND_TRIPS * roundTripNanos, () -> {
+        context.timers.after(roundTrips * roundTripNanos, () -> {
             if (!round.decided) {
                 ifUndecided.run();
             }

@@ -252,6 +252,10 @@ public abstract class LiveEnd {
         if (kind() == End.Kind.CELL) {
             return fingerprint(content());
         }
+        if (definition.lossy()) {
+            // Its mirror has no lanes.
+            return isWanted() ? 1 : 0;
+        }
         long digest = 0;
         for (Lane lane = first; lane != null; lane = lane.next) {
             digest = kind().source() ? digest + lane.item(lane.cursor).fingerprint() : 1;

@@ -78,6 +78,9 @@ public abstract class OwnEnd extends LiveEnd {
     /** A step needs the end, and cannot have it. No further round may block it for now. */
     public void needRefused() {}
 
+    /** Its coordinator will have tried again by then, unless the step is gone. */
+    public void expectRetryWithin(long nanos) {}
+
     /** That step has had its turn, or is gone. */
     public void needMet() {}
 

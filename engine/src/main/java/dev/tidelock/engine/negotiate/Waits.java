@@ -107,7 +107,10 @@ final class Waits {
             end();
             if (keeps) {
                 // It was in vain for the step's other requests too, which would otherwise each wait in turn.
-                ends.stream().map(end -> view.end(end).first()).filter(Objects::nonNull).forEach(this::pause);
+                ends.stream()
+                        .map(end -> view.end(end).first())
+                        .filter(Objects::nonNull)
+                        .forEach(this::pause);
             }
         }
 

@@ -2,12 +2,12 @@ package dev.tidelock.sim.cluster;
 
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
-import dev.tidelock.model.Value;
-import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.model.Value;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 

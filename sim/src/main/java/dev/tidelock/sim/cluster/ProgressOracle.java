@@ -174,7 +174,10 @@ final class ProgressOracle {
     private Optional<EndStore> withHead(EndStore pop) {
         return pop.items().size() > 0
                 ? Optional.of(pop)
-                : stored(buffer(pop.end()).writerShard(), End.Kind.PUSH, pop.end().name())
+                : stored(
+                                buffer(pop.end()).writerShard(),
+                                End.Kind.PUSH,
+                                pop.end().name())
                         .filter(push -> push.items().end() > pop.items().start());
     }
 
@@ -254,7 +257,8 @@ final class ProgressOracle {
         long readingNanos(int index) {
             EndStore pop = ends.get(index);
             return pop.end().kind() == End.Kind.POP && head(pop) != null
-                    ? world.disk.readingNanos(withHead(pop).orElseThrow().items(), pop.items().start())
+                    ? world.disk.readingNanos(
+                            withHead(pop).orElseThrow().items(), pop.items().start())
                     : 0;
         }
 

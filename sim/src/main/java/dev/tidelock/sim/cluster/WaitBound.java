@@ -175,10 +175,12 @@ final class WaitBound {
                     .filter(head -> head.end() != request.end() || head.equals(request))
                     .filter(head -> !isStalled.test(head.end()))
                     .toList();
-            boolean waits = step(request.end(), others, isStalled.negate().and(state::certain), step -> isInTime(step, others))
-                            .isPresent()
-                    && used.stream()
-                            .noneMatch(head -> head.end() == request.end() || sharesStep(request, head, others));
+            boolean waits =
+                    step(request.end(), others, isStalled.negate().and(state::certain), step -> isInTime(step, others))
+                                    .isPresent()
+                            && used.stream()
+                                    .noneMatch(
+                                            head -> head.end() == request.end() || sharesStep(request, head, others));
             long closingNanos = Math.min(overdueNanos(request), world.clock.nanos() - seenNanos(request));
             checkState(
                     isCutOff() || closingNanos <= VERDICT_BOUNDS * boundNanos,

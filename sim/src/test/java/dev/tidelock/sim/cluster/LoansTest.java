@@ -200,6 +200,53 @@ class LoansTest {
         assertThat(near).allMatch(client -> client.completions() > 100);
     }
 
+    @Test
+    void aBadPutIsRefusedThoughItsFarReaderOnlyPolls() {
+        Lockstep cluster = new Lockstep(
+                "(in, i, j, out) { transformer<\"6 / value\">(in, m) sync(i, m) sync(j, m) sync(m, out) }",
+                "in=0 m=0 out=1 i=2 j=3");
+        Service reader = cluster.open("out");
+        Service writer = cluster.open("in");
+        cluster.spread(40);
+        writer.put(item(0));
+        cluster.run(6 * 40, () -> reader.poll(0));
+
+        assertThat(writer.refusals()).isOne();
+    }
+
+    @Test
+    void putsGetTheLastPlacesThatAStalledReaderLeft() {
+        Lockstep cluster = new Lockstep("(a, b, out) { sync(a, m) sync(b, m) fifo<128>(m, out) }", "a=0 b=1 m=2 out=3");
+        Service writer = cluster.open("a");
+        Service reader = cluster.open("out");
+        cluster.spread(10);
+        writer.keepOpen(200);
+        cluster.run(500);
+        reader.keepOpen(10);
+        cluster.runUntil(100, () -> writer.completions() == 138);
+        reader.take();
+        cluster.run(7 * 10);
+
+        assertThat(writer.completions()).isEqualTo(139);
+    }
+
+    /** Such a step relies on every end of its region. */
+    @Test
+    void opposedPrioritiesFireBesideAFarLossyWhoseReaderWaits() {
+        Lockstep cluster = new Lockstep(
+                "(a, b, x, y) { prioritymerger(a, b, m) prioritymerger(b, a, x) filter<\"value > 0\">(m, n) lossy(n, y) }",
+                "a=0 b=0 m=0 n=0 x=0 y=1");
+        cluster.open("y").take();
+        Stream.of("a", "b").forEach(port -> cluster.open(port).put(item(0)));
+        cluster.run(100);
+        Service reader = cluster.open("x");
+        reader.take();
+        cluster.run(100);
+
+        assertThat(reader.completions()).isOne();
+        assertThat(cluster.count("aborted_rounds")).isZero();
+    }
+
     private static long negotiations(Lockstep cluster) {
         return Stream.of("asks", "watches", "loans", "waits")
                 .mapToLong(cluster::count)

@@ -2,11 +2,13 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,12 +58,52 @@ class OrderTest {
         assertThat(servedAlongChain(routers, "sync")).containsExactly(item(0), item(1), item(2), item(3));
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, 1000})
+    void evenWithFiltersBetweenThem(int routers) {
+        assertThat(servedAlongChain(routers, "filter<\"value >= 0\">"))
+                .containsExactly(item(0), item(1), item(2), item(3));
+    }
+
     @Test
-    void evenWithFiltersBetweenThem() {
-        List<Value> served = servedAlongChain(40, "filter<\"value >= 0\">");
-        assertThatThrownBy(() -> assertThat(served).containsExactly(item(0), item(1), item(2), item(3)))
-                .isInstanceOf(AssertionError.class);
+    void soAreAllBehindATreeOfRoutersAgainAndAgain() {
+        Lockstep cluster = new Lockstep("""
+                (in, x[128..255]) {
+                  sync(in, x[1])
+                  { xrouter(x[i], l[i], r[i]) transformer<"value">(l[i], x[2*i]) transformer<"value">(r[i], x[2*i+1]) | i : <1..127> }
+                }""", "");
+        Service writer = cluster.open("in");
+        List<Service> readers = new ArrayList<>(Loads.each(128, leaf -> cluster.open("x[" + (127 + leaf) + "]")));
+        Random random = new Random(1);
+        for (int waiting : List.of(128, 5, 60)) {
+            Collections.shuffle(readers, random);
+            for (Service reader : readers.subList(0, waiting)) {
+                reader.taken.clear();
+                reader.take();
+                cluster.run(2);
+            }
+            IntStream.range(0, waiting).forEach(number -> writer.put(item(number)));
+            cluster.run(100);
+
+            IntStream.range(0, waiting)
+                    .forEach(age -> assertThat(readers.get(age).taken).containsExactly(item(age)));
+        }
+    }
+
+    @Test
+    void aRefusedPutCostsNoReaderItsTurn() {
+        Lockstep cluster = new Lockstep("(in, x, y) { filter<\"6 / value > 0\">(in, m) xrouter(m, x, y) }", "");
+        List<Service> readers = Stream.of("x", "y").map(cluster::open).toList();
+        for (Service reader : readers) {
+            reader.take();
+            cluster.run(100);
+        }
+        Service writer = cluster.open("in");
+        writer.put(item(0));
+        writer.put(item(1));
+        cluster.run(100);
+
+        assertThat(readers.getFirst().taken).containsExactly(item(1));
     }
 
     private static List<Value> servedAlongChain(int routers, String between) {

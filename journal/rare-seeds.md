@@ -1,0 +1,45 @@
+# What rare seeds found in the negotiation
+
+**Problem.** The tests' few hundred seeds passed. `sim/seeds calm 1 1000000` stopped at 20 failures in 283,939, and `timed 100000 15000` had 7.
+Each was read from a dump of every fragment's ends after each pass. All were faults of the engine, and no oracle was changed for them.
+
+## An enabled step never fired
+
+| Calm seed | Cause | Rule now |
+|---|---|---|
+| 18550, 234099 | A lower step's ends are out of the search, so a low put above saw its high input as empty. It asked for one end, got it, chose the other as its reason and returned the first, for ever. The lower fragment never had both. | An attempt *needs* such ends, so the lower step is decided above. |
+| 265760 | The root left a step to a fragment that passes a priority by a reason only when it sees a sure rival. | Only steps with no rival are left below. |
+| 200614 | It left a step at a cell below, for a candidate there that changed nothing. | A step with only cells is the finder's own. |
+| 9869 | A mirror was out of the tree when its fallen round was acknowledged. It came back broken, for 3 s. | The acknowledgement finds the round's own mirror. |
+| 485959 | Each request of an impossible step waited in vain in its turn, with no gap between. | One wait in vain pauses them all. |
+| 371534 | Reasons were worked out once in 64 calls, and a ring that turned reset the count. | They stay due until they have been tried. |
+| 522639 | A full lossy buffer is blocked while it is emptied, and blocked ends were not watched. A spout below took each place. | It is watched for room. |
+| 598872, 689453, 788922 | A far lossy sink's mirror has no lanes, so as a reason it never matched a home with a take. | Both sum it up as "wanted". |
+
+Deciding every lower step that overlaps any attempt would also have cured the first. But attempts of lower steps would then keep each other going,
+and near steps would stay far under load.
+
+## A wrong answer
+
+In seed 355117 a low put passed a high input that rules fed from a constant, through a cycle. The automaton let "no item can arrive" run round any cycle.
+The reference lets it run through no rules, since they can give before they get. The automaton now agrees.
+
+## The bound was broken
+
+| Timed seed | Cause | Rule now |
+|---|---|---|
+| 100280, 110156 | A bad put's refusal named a closing take as its partner. That take's verdict left first, so each round fell short. | Verdicts follow the turn's shares. |
+| 102298 | A closing low put waited for the high backlog's next item, which was always on its way. | It waits for one, and the backlog then counts as a rival. |
+| 109837 | The search read a busy port before it found that the high input could never flow. Each put there spoilt the round. | `Judge` drops a reason that has spoilt a round, if it can. |
+| 113258 | Each refused put sent the router's oldest output to the back. | It costs no output a turn. |
+| 109041 | A round waited 250 ms for three places of a buffer, though two were free. | It waits for two or three round trips. |
+| 1848 | A share that waited for a whole buffer was aborted, and the buffer was kept for it for 1 s. | An abort releases it. After a refusal it is kept for two round trips, as timed by the decision. |
+
+A longer wait for places voids fewer rounds when a reader pauses. Four round trips took 79 ms in `LoansTest` at round trips of 10 ms, which left no slack.
+Committing the steps that fit and keeping the rest open would void none, but a decision would no longer be final.
+
+## The slow disk
+
+Timed seeds had lost their disk of up to 100 ms that fails one call in ten. With it back and the above mended, 1 of 600 seeds broke the bound:
+a take waited over 45 ms for the read of its own item. No engine can hide that, since a reader can outrun any read-ahead. So the oracle now excuses only the steps of an item
+whose read has begun, and has outlasted a round trip with a commit. A late start of a read, and every other step, are held to the bound.
