@@ -1,6 +1,6 @@
 # What rare seeds found in the negotiation
 
-**Problem.** The tests' few hundred seeds passed. `sim/seeds calm 1 1000000` stopped at 20 failures in 283,939, and `timed 100000 15000` had 7.
+**Problem.** The tests' few hundred seeds passed. `sim/seeds calm 1 1000000` stopped at 20 failures in 283,939, and `timed 100000 15000` had 7. With those mended, the million had 8 more.
 Each was read from a dump of every fragment's ends after each pass. All were faults of the engine, and no oracle was changed for them.
 
 ## An enabled step never fired
@@ -15,6 +15,7 @@ Each was read from a dump of every fragment's ends after each pass. All were fau
 | 371534 | Reasons were worked out once in 64 calls, and a ring that turned reset the count. | They stay due until they have been tried. |
 | 522639 | A full lossy buffer is blocked while it is emptied, and blocked ends were not watched. A spout below took each place. | It is watched for room. |
 | 598872, 689453, 788922 | A far lossy sink's mirror has no lanes, so as a reason it never matched a home with a take. | Both sum it up as "wanted". |
+| 954627 | A busy buffer's items each claimed a take as their partner, and then left by another step. | A claim lapses when any of its ends has gone unserved for its round trips. |
 
 Deciding every lower step that overlaps any attempt would also have cured the first. But attempts of lower steps would then keep each other going,
 and near steps would stay far under load.

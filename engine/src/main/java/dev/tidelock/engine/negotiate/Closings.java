@@ -226,7 +226,7 @@ final class Closings {
         }
         long heardTicket = requireNonNull(closing.get(lane)).ticket;
         Outlook outlook = new Outlook(view) {
-            /** A rival's next item is worth waiting for, unless its backlog has gone first once already. */
+            // A rival's next item is worth waiting for, unless its backlog has gone first once already.
             @Override
             public boolean certain(int end) {
                 return awaitsItems(view.end(end)) ? view.end(end).servedTicket < heardTicket : super.certain(end);

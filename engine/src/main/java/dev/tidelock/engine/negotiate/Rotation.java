@@ -109,6 +109,12 @@ final class Rotation {
                 .allMatch(end -> end.custody != Custody.ABOVE
                         && Outlook.isInService(end)
                         && (end.hasSupply() || end.usage.pauseNanos(nowTicket) < roundTripsNanos));
-        return saturated ? Waits.unservedSince(request) + roundTripsNanos - nowTicket : 0;
+        // If other steps serve the claimant's end, its requests would keep the partners for ever.
+        long unservedSince = step.stream()
+                .map(end -> view.end(end).first())
+                .filter(Objects::nonNull)
+                .mapToLong(Waits::unservedSince)
+                .reduce(Waits.unservedSince(request), Math::min);
+        return saturated ? unservedSince + roundTripsNanos - nowTicket : 0;
     }
 }

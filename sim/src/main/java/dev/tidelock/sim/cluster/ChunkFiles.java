@@ -3,7 +3,6 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.store.ChunkFormat;
@@ -53,7 +52,7 @@ final class ChunkFiles implements ChunkSink {
 
     /** The effect that would append that item. */
     static Effect describe(Items items, long index) {
-        return Iterables.get(items.describe(0, index, index + 1), 0);
+        return items.describe(0, index, index + 1).iterator().next();
     }
 
     @Override
