@@ -53,6 +53,9 @@ public interface Automaton {
      */
     void accept();
 
+    /** Whether a step might use several sources. */
+    boolean hasJoins();
+
     /** Whether {@link #repeatsWith} can hold for any item. */
     boolean mayRepeat();
 

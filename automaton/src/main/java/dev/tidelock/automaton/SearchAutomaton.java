@@ -25,6 +25,7 @@ final class SearchAutomaton implements Automaton {
     private final Search search;
     private final Effects effects;
     private final boolean hasRoutedRivals;
+    private final boolean hasJoins;
     /** Ends, then the routers that they affect, and the seed of the last step. */
     private final IntSet changed;
 
@@ -62,6 +63,7 @@ final class SearchAutomaton implements Automaton {
         cache = outlets == null ? new StepCache(circuit, view, effort) : null;
         hasRoutedRivals = circuit.has(Kind.ROUTER)
                 && Arrays.stream(circuit.kind).filter(Kind.SOURCE::equals).count() > 1;
+        hasJoins = circuit.has(Kind.SYNC_DRAIN) || circuit.has(Kind.TRANSFORMER) || circuit.has(Kind.RULES);
         changed = new IntSet(circuit.atoms);
         wakeOrigins();
     }
@@ -110,6 +112,11 @@ final class SearchAutomaton implements Automaton {
         OversizeSteps passedOver = oversize;
         Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);
         return size == null ? new Explainer(circuit, others).explain(end, patience) : List.of(size);
+    }
+
+    @Override
+    public boolean hasJoins() {
+        return hasJoins;
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -422,18 +423,10 @@ public final class Coordinator {
             Round.split(run);
             return;
         }
-        List<Hold> uses = new ArrayList<>(run);
         long[] usedTickets = new long[run.size()];
-        for (int place = 0; place < run.size(); place++) {
-            Hold hold = run.get(place);
-            if (hold.role() == Hold.Role.ROOM) {
-                usedTickets[place] = Math.max(hold.end().history.usedTicket, instantTicket);
-                uses.set(place, requireNonNull(round.useFor(hold)).forRun(hold.run()));
-                Runs.advance(uses.get(place));
-            }
-        }
+        Arrays.setAll(usedTickets, place -> Math.max(run.get(place).end().history.usedTicket, instantTicket));
         round.farTakes.skip(run);
-        Runs.commit(region, uses);
+        Runs.commit(region, run, true);
         for (int place = 0; place < run.size(); place++) {
             Hold hold = run.get(place);
             if (hold.role() == Hold.Role.ROOM) {

@@ -163,7 +163,7 @@ public final class Round {
         return holds.subList(committedHolds, Runs.past(holds, committedHolds));
     }
 
-    /** Whether the prefix has all of the run, and one lane of each own sink would get all its items if they came one by one. */
+    /** Whether the prefix has all of the run, and each own sink can take all its items in even turns. */
     boolean canCommitWhole(List<Hold> run) {
         Hold first = run.getFirst();
         long weight = 0;
@@ -171,18 +171,18 @@ public final class Round {
             weight += Runs.weight(item);
         }
         for (Hold hold : run) {
-            if (hold.role() == Hold.Role.ROOM && hold.end() instanceof OwnEnd sink) {
-                Lane lane = sink.hasRoomFor(id) ? sink.first() : null;
-                // The ends may all draw on the same room.
-                if (lane == null
-                        || lane.isHeld()
-                        || lane.freeInARow() < hold.steps()
-                        || sink.runBytes() / run.size() < weight) {
-                    return false;
-                }
+            // The ends may all draw on the same room.
+            if (hold.role() == Hold.Role.ROOM
+                    && hold.end() instanceof OwnEnd sink
+                    && (!sink.hasRoomFor(id)
+                            || sink.stepsInTurn() < hold.steps()
+                            || sink.runBytes() / run.size() < weight)) {
+                return false;
             }
         }
-        return first.step() + first.steps() <= prefix && usedNames.isEmpty();
+        return first.step() + first.steps() <= prefix
+                && usedNames.isEmpty()
+                && Runs.takeEqualTurns(run.size(), place -> run.get(place).end());
     }
 
     /** Replaces the runs in a part of its holds by their single steps. */

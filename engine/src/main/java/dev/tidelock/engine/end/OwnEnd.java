@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An end whose durable state is in this shard. Ports and buffers add their lanes. */
 public abstract class OwnEnd extends LiveEnd {
+    /** Each is looked at for every run that might form. */
+    private static final int MOST_LANES_IN_TURN = 32;
+
     public final EndStore store;
     public long flowed;
     public long flowedBytes;
@@ -150,13 +153,24 @@ public abstract class OwnEnd extends LiveEnd {
         noteUse(use.lane());
     }
 
+    /** For how many steps its free lanes would take turns in their present order. It may be too few, if each would not get two. */
+    public long stepsInTurn() {
+        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : Long.MAX_VALUE;
+        int turn = 0;
+        for (Lane lane = first(); lane != null && steps > 0; lane = lane.next) {
+            long most = Math.min(lane.free(), Integer.MAX_VALUE) * freeLanes + turn++;
+            steps = lane.isHeld() || lane.free() < 2 ? 0 : Math.min(steps, most);
+        }
+        return steps;
+    }
+
     /** Whether it can follow up several steps at once. */
     public boolean takesRuns() {
         return true;
     }
 
     /**
-     * Steps that hold nothing yet may pass items that take so much of the heap through the first lane, before the end has to follow them
+     * Steps that hold nothing yet may pass items that take so much of the heap through any free lane, before the end has to follow them
      * up. It is 0 or less if each step may change what the next can do.
      */
     public long runBytes() {

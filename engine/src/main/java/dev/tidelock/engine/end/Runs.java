@@ -9,10 +9,12 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
- * Saves and applies runs, for the planner and for both sides of a round. A <i>run</i> is consecutive steps that each pass one lane's next
+ * Saves and applies runs, for the planner and for both sides of a round. A <i>run</i> is consecutive steps that each pass one source's next
  * item unchanged to the same sinks. It has one {@link Hold} for each end, the source's first, and each end follows it up once.
  *
  * <p>A run means exactly its {@link #singles}. Whoever cannot do all of it at once splits it into those, and goes on step by step.
@@ -21,11 +23,43 @@ public final class Runs {
     /** More than an item's place in a buffer or a ledger takes. */
     private static final int PLACE_BYTES = 32;
 
+    /** Every so many steps of a run, with the uses of the lanes that have their turn in those. */
+    private record Portion(int turn, int stride, List<Value> items, List<Hold> uses) {
+        void commit(Region region) {
+            for (Hold use : uses) {
+                checkState(
+                        requireNonNull(use.lane()).position() == use.index(),
+                        "%s is used out of order",
+                        use.end().definition);
+            }
+            Effect.Run run = effect(uses, stride);
+            long itemBytes = uses.getFirst().valueBytes();
+            region.part.write(run);
+            for (Hold use : uses) {
+                ((OwnEnd) use.end()).applied(use, run, itemBytes, false);
+            }
+        }
+    }
+
     private Runs() {}
 
     /** What the item counts against {@link OwnEnd#runBytes}. */
     public static long weight(Value item) {
         return (long) PLACE_BYTES + item.heapBytes();
+    }
+
+    /** Whether this shard's take ports among those ends have equally many readers. If not, an item's memory would count more than once. */
+    public static boolean takeEqualTurns(int count, IntFunction<LiveEnd> ends) {
+        int readers = 0;
+        for (int place = 0; place < count; place++) {
+            if (ends.apply(place) instanceof OwnEnd port && port.kind() == End.Kind.TAKE) {
+                if (readers != 0 && readers != port.freeLanes) {
+                    return false;
+                }
+                readers = port.freeLanes;
+            }
+        }
+        return true;
     }
 
     /** The place after the holds of the step or run that begins at {@code first}. */
@@ -61,7 +95,7 @@ public final class Runs {
                 List<Hold> run = share.subList(first, past);
                 ImmutableLongArray.Builder indexes = ImmutableLongArray.builder(run.size());
                 run.forEach(leg -> indexes.add(leg.index()));
-                saved.add(new Effect.SavedRun(hold.step(), indexes.build(), effect(run)));
+                saved.add(new Effect.SavedRun(hold.step(), indexes.build(), effect(run, 1)));
             } else {
                 boolean reason = hold.role() == Hold.Role.REASON;
                 saved.add(new Effect.SavedHold(hold.step(), hold.index(), reason, hold.effect(number(hold.end()))));
@@ -70,40 +104,65 @@ public final class Runs {
         return saved;
     }
 
-    /** Takes the positions of a use that was never held. It must then be {@linkplain #commit committed}. */
-    public static void advance(Hold use) {
-        requireNonNull(use.lane()).advancePast(use);
-    }
-
-    /** Makes the steps of a run happen that this shard has decided. Its lanes have advanced past it. */
-    public static void commit(Region region, List<Hold> uses) {
-        Hold first = uses.getFirst();
-        List<Hold> own = new ArrayList<>(uses.size());
-        for (Hold use : uses) {
-            if (use.end() instanceof OwnEnd end) {
-                checkState(
-                        requireNonNull(use.lane()).position() == use.index(),
-                        "%s is used out of order",
-                        end.definition);
-                own.add(use);
+    /**
+     * Makes the steps of a run happen that this shard has decided.
+     *
+     * @param held whether a round has acquired the uses. Room, and a use that was never held, go to the end's lanes in turn.
+     */
+    public static void commit(Region region, List<Hold> run, boolean held) {
+        Hold first = run.getFirst();
+        List<Portion> portions = new ArrayList<>(1);
+        for (Hold hold : run) {
+            if (!hold.end().piece.isOwn()) {
+                hold.end().commit(hold);
+            } else if (held && hold.role() == Hold.Role.USE) {
+                portion(portions, first, 0, 1).uses.add(hold);
             } else {
-                use.end().commit(use);
+                deal(hold, portions);
             }
         }
-        if (!own.isEmpty()) {
-            Effect.Run run = effect(own);
-            long itemBytes = first.valueBytes();
-            region.part.write(run);
-            for (Hold use : own) {
-                ((OwnEnd) use.end()).applied(use, run, itemBytes, false);
-            }
-        }
+        portions.forEach(portion -> portion.commit(region));
         region.countSteps(first.stepId(), first.steps());
         region.context.count(Counter.RUNS);
         region.context.count(Counter.STEPS_IN_RUNS, first.steps());
     }
 
-    private static Effect.Run effect(List<Hold> uses) {
+    /** Advances the lanes in the order of their last steps, which is the order in which they wait afterwards. */
+    private static void deal(Hold run, List<Portion> portions) {
+        Lane[] lanes = new Lane[Math.min(run.end().freeLanes, run.steps())];
+        Arrays.setAll(lanes, turn -> requireNonNull(run.end().choice(turn)));
+        for (int last = run.steps() - lanes.length; last < run.steps(); last++) {
+            int turn = last % lanes.length;
+            Portion portion = portion(portions, run, turn, lanes.length);
+            Hold use = Hold.use(
+                            run.end(),
+                            lanes[turn],
+                            0,
+                            Effect.Run.step(run.stepId(), turn),
+                            portion.items.getFirst(),
+                            null)
+                    .forRun(portion.items);
+            lanes[turn].advancePast(use);
+            portion.uses.add(use);
+        }
+    }
+
+    /** It is made if need be. */
+    private static Portion portion(List<Portion> portions, Hold run, int turn, int stride) {
+        for (Portion portion : portions) {
+            if (portion.turn == turn && portion.stride == stride) {
+                return portion;
+            }
+        }
+        List<Value> items = stride == 1 ? run.run() : new ArrayList<>(run.steps() / stride + 1);
+        for (int place = turn; stride > 1 && place < run.steps(); place += stride) {
+            items.add(run.run().get(place));
+        }
+        portions.add(new Portion(turn, stride, items, new ArrayList<>()));
+        return portions.getLast();
+    }
+
+    private static Effect.Run effect(List<Hold> uses, int stride) {
         Hold first = uses.getFirst();
         List<Effect.Leg> legs = new ArrayList<>(uses.size());
         for (Hold use : uses) {
@@ -113,6 +172,7 @@ public final class Runs {
         return new Effect.Run(
                 first.stepId(),
                 first.steps(),
+                stride,
                 source,
                 legs,
                 fingerprints(first),

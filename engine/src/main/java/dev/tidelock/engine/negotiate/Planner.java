@@ -101,8 +101,7 @@ final class Planner {
             region.fire(holds);
         } else {
             holds.replaceAll(hold -> hold.forRun(run));
-            holds.forEach(Runs::advance);
-            Runs.commit(region, holds);
+            Runs.commit(region, holds, false);
         }
         holds.clear();
         return steps;

@@ -15,8 +15,8 @@ import java.util.List;
  * Finds the items with which the step that the {@link Planner} has just admitted becomes a {@linkplain Runs run}. It gives none if the step
  * stays single.
  *
- * <p>A run must have exactly the steps that would have been planned one by one. So it ends where a lane runs out, another lane would have
- * its turn, an item goes elsewhere, or a limit of memory might hold an end back.
+ * <p>A run must have exactly the steps that would have been planned one by one. So it ends where a lane runs out, an item goes
+ * elsewhere, or a limit of memory might hold an end back. A round holds one lane for a run, so there it also ends at another lane's turn.
  */
 final class RunFinder {
     /** The items are read with no look at the clock. */
@@ -28,8 +28,11 @@ final class RunFinder {
     static List<Value> toFire(View view, int mostSteps) {
         int steps = stepsInARow(view, mostSteps, false);
         Step step = view.finder.step;
+        if (steps < 2 || !Runs.takeEqualTurns(step.uses(), use -> view.end(step.end(use)))) {
+            return List.of();
+        }
         long bytes = MOST_BYTES;
-        for (int use = 0; steps > 1 && use < step.uses(); use++) {
+        for (int use = 0; use < step.uses(); use++) {
             // The ends may all draw on the same room.
             bytes = Math.min(bytes, ((OwnEnd) view.end(step.end(use))).runBytes() / step.uses());
         }
@@ -53,6 +56,10 @@ final class RunFinder {
                 return 1;
             } else if (inRound && end.kind().sink() && end.piece.isOwn()) {
                 steps = Math.min(steps, end.roomInARow());
+            } else if (!inRound && end instanceof OwnEnd own && (end.kind().sink() || !view.automaton.hasJoins())) {
+                // With a join, the item that a step uncovers at one writer could enable a rival before the next
+                // writer's turn.
+                steps = Math.min(steps, own.stepsInTurn());
             } else {
                 steps = Math.min(steps, lane == null ? 1 : lane.freeInARow());
             }
@@ -71,10 +78,11 @@ final class RunFinder {
         if (mostSteps == 1) {
             return List.of();
         }
-        Lane source = requireNonNull(view.end(view.finder.step.end(0)).first());
+        LiveEnd source = view.end(view.finder.step.end(0));
         List<Value> items = new ArrayList<>(mostSteps);
         for (long leftBytes = mostBytes; items.size() < mostSteps; ) {
-            Value item = source.item(source.cursor + items.size());
+            Lane lane = requireNonNull(source.choice(items.size() % source.freeLanes));
+            Value item = lane.item(lane.cursor + items.size() / source.freeLanes);
             leftBytes -= Runs.weight(item);
             if (leftBytes < 0 || !(items.isEmpty() || view.automaton.repeatsWith(item))) {
                 break;

@@ -174,7 +174,11 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public long runBytes() {
-        return first() instanceof ClientLane lane ? lane.kept.roomBytes() : 0;
+        long bytes = Long.MAX_VALUE;
+        for (int turn = 0; choice(turn) instanceof ClientLane lane; turn++) {
+            bytes = Math.min(bytes, lane.kept.roomBytes());
+        }
+        return bytes;
     }
 
     /**

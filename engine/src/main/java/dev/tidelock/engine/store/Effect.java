@@ -141,22 +141,24 @@ public sealed interface Effect {
     }
 
     /**
-     * Consecutive steps, each of which passes one source's next item unchanged to the same sinks. It means the same as its {@link #uses}.
+     * Evenly spaced steps, each of which passes one source's next item unchanged to the same sinks. It means the same as its {@link #uses}.
      *
-     * @param source null if it is on another shard
+     * @param stride 1 if the steps are consecutive, and otherwise the number of clients that took turns
+     * @param source null if it is on another shard, or in another effect
      * @param fingerprints of each step's item if the source is a port, and otherwise empty
      * @param items of each step, or empty if there are no sinks
      */
     record Run(
             long firstStep,
             int count,
+            int stride,
             @Nullable Leg source,
             List<Leg> sinks,
             ImmutableLongArray fingerprints,
             List<Value> items)
             implements Effect {
         public long step(int place) {
-            return step(firstStep, place);
+            return step(firstStep, stride * place);
         }
 
         /** The lowest bit of a step's id is no part of its number. */

@@ -103,19 +103,21 @@ abstract sealed class OutcomePage {
     /** One lane's outcomes of a run: the puts, or the takes, whose items all the run's readers hold together. */
     static final class OfRun extends OutcomePage {
         private final long firstStep;
+        private final int stride;
         private final ImmutableLongArray fingerprints;
         private final @Nullable RunItems items;
 
         OfRun(long firstSeq, Effect.Run run, @Nullable RunItems items) {
             super(firstSeq, run.count());
             this.firstStep = run.firstStep();
+            this.stride = run.stride();
             this.fingerprints = items == null ? run.fingerprints() : ImmutableLongArray.of();
             this.items = items;
         }
 
         @Override
         long step(int place) {
-            return firstStep + 2L * place;
+            return Effect.Run.step(firstStep, stride * place);
         }
 
         @Override

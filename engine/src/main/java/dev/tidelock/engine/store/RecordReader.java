@@ -177,6 +177,7 @@ public final class RecordReader {
     private Effect.Run run() throws IOException {
         lastStep += number();
         int count = small();
+        int stride = small();
         int fields = small();
         Effect.Leg source = (fields & Format.SOURCE) == 0 ? null : leg();
         List<Effect.Leg> sinks = list(this::leg);
@@ -189,7 +190,7 @@ public final class RecordReader {
         for (int place = 0; place < items.length; place++) {
             items[place] = requireNonNull(value());
         }
-        return new Effect.Run(lastStep, count, source, sinks, fingerprints.build(), Arrays.asList(items));
+        return new Effect.Run(lastStep, count, stride, source, sinks, fingerprints.build(), Arrays.asList(items));
     }
 
     private Effect.Leg leg() throws IOException {

@@ -267,7 +267,7 @@ public final class RecordWriter {
     }
 
     private void run(Effect.Run run) throws IOException {
-        numbers(run.firstStep() - lastStep, run.count());
+        numbers(run.firstStep() - lastStep, run.count(), run.stride());
         lastStep = run.firstStep();
         Effect.Leg source = run.source();
         number((source == null ? 0 : Format.SOURCE) | (run.fingerprints().isEmpty() ? 0 : Format.FINGERPRINT));

@@ -54,7 +54,13 @@ public final class WrittenRecord {
                 List<Value> items = new ArrayList<>(run.items());
                 items.replaceAll(item -> item.isShared() ? wrap(item, fresh) : item);
                 out.accept(new Effect.Run(
-                        run.firstStep(), run.count(), run.source(), run.sinks(), run.fingerprints(), items));
+                        run.firstStep(),
+                        run.count(),
+                        run.stride(),
+                        run.source(),
+                        run.sinks(),
+                        run.fingerprints(),
+                        items));
             } else if (effect instanceof Effect.Append(int end, Value value) && value.isShared()) {
                 out.accept(new Effect.Append(end, wrap(value, fresh)));
             } else {

@@ -114,6 +114,7 @@ class LedgerTest {
         return new Effect.Run(
                 random.nextLong(),
                 count,
+                1 + count % 3,
                 new Effect.Leg(3, 5),
                 List.of(),
                 ImmutableLongArray.copyOf(random.longs(count)),

@@ -77,15 +77,15 @@ final class Samples {
         var held = new Effect.SavedRun(
                 4,
                 ImmutableLongArray.of(4),
-                new Effect.Run(311, 2, null, List.of(reader), ImmutableLongArray.of(), List.of(ORDER, BYTES)));
+                new Effect.Run(311, 2, 1, null, List.of(reader), ImmutableLongArray.of(), List.of(ORDER, BYTES)));
         return List.of(
                 new Effect.Select(2),
                 new Effect.AddClient(IN, 30, "streamer", 0),
                 new Effect.AddClient(OUT, 30, "streamer", 0),
-                new Effect.Run(300, 2, writer, List.of(reader, buffer), fingerprints, List.of(ORDER, BYTES)),
-                new Effect.Run(304, 2, writer, List.of(), fingerprints, List.of()),
+                new Effect.Run(300, 2, 1, writer, List.of(reader, buffer), fingerprints, List.of(ORDER, BYTES)),
+                new Effect.Run(304, 2, 3, writer, List.of(), fingerprints, List.of()),
                 new Effect.Run(
-                        308, 1, new Effect.Leg(POP, 0), List.of(reader), ImmutableLongArray.of(), List.of(BYTES)),
+                        308, 1, 1, new Effect.Leg(POP, 0), List.of(reader), ImmutableLongArray.of(), List.of(BYTES)),
                 new Effect.Prepare(round, List.of(9, SHARD), List.of(held)),
                 new Effect.Resolve(round, 5),
                 new Effect.PrepareCopy(new RoundId(0, SHARD, 9, 9), 9, List.of(held)));

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class EngineBenchmark {
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final int LAPS = Integer.getInteger("laps", 20);
+    private static final int CLIENTS = Integer.getInteger("clients", 1);
     private static final int PUTS_IN_A_LAP = 50_000;
     private static final int OPEN_TAKES = 4096;
     private static final List<ByteString> ITEMS = IntStream.of(2, 6, 9, 14, 18, 21, 27, 30, 33)
@@ -78,7 +79,9 @@ final class EngineBenchmark {
             shards.put(part.shard(), new Copies(engine, own, CommittedState.empty(part.shard())));
         }
         IntStream.range(0, 100).forEach(_ -> tick());
-        new TreeMap<>(plan.portShards()).forEach((port, shard) -> peers.add(new Peer(engine(shard), port)));
+        new TreeMap<>(plan.portShards())
+                .forEach((port, shard) -> IntStream.range(0, CLIENTS)
+                        .forEach(client -> peers.add(new Peer(engine(shard), port, client))));
         IntStream.range(0, 100).forEach(_ -> tick());
     }
 
@@ -173,7 +176,7 @@ final class EngineBenchmark {
                 .sum();
     }
 
-    /** A port's one client. Anything but a completion ends the benchmark. */
+    /** A port's client. Anything but a completion ends the benchmark. */
     private static final class Peer implements Caller {
         private final Session session;
         private @Nullable Operation operation;
@@ -181,8 +184,8 @@ final class EngineBenchmark {
         private long completed;
         private long done;
 
-        Peer(Engine engine, String port) {
-            session = engine.open(World.NAME, port, "client", false, this);
+        Peer(Engine engine, String port, int number) {
+            session = engine.open(World.NAME, port, "client" + number, false, this);
         }
 
         void put(List<Value> items) {

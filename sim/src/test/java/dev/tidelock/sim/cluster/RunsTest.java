@@ -122,7 +122,7 @@ class RunsTest {
         }
         List<Peer> peers = new ArrayList<>();
         for (Connector.Port port : connector.ports()) {
-            for (int clients = random.nextInt(3) == 0 ? 2 : 1; clients > 0; clients--) {
+            for (int clients = Math.max(1, random.nextInt(-1, 4)); clients > 0; clients--) {
                 peers.add(new Peer(cluster.open(port.name(), port.name() + clients), port.operation()));
             }
         }
