@@ -7,6 +7,8 @@ import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,24 @@ class DemotionTest {
 
             cluster.admin().demote(new Membership.Demote("a1", true));
             cluster.awaitStatus(status -> status.shards().stream().allMatch(shard -> "a1".equals(shard.leader())));
+        }
+    }
+
+    @Test
+    void aServerWhoseDiskHangsGivesUpItsLeadsThoughItsStewardHangsToo() {
+        var hanging = new AtomicBoolean();
+        var mended = new CompletableFuture<Boolean>();
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
+            cluster.disks.put("c1", InterceptedDisk.before("write", () -> hanging.get() && mended.get()));
+            cluster.start("a1", "b1", "c1");
+            cluster.awaitWhole();
+            try {
+                hanging.set(true);
+                cluster.deploy("queue", QUEUE, TestCluster.at("*", "c"));
+                cluster.awaitStatus(found -> found.servers().getLast().state().equals("slow") && !leads(found, "c1"));
+            } finally {
+                mended.complete(true);
+            }
         }
     }
 

@@ -1,10 +1,8 @@
 package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidelock.cluster.api.Status;
-import dev.tidelock.cluster.rpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +88,6 @@ class UnfitDiskTest {
         }
     }
 
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
     @Test
     void evenIfAConnectorIsPlacedOnItBeforeTheDiskFails() {
         var placed = new CompletableFuture<Boolean>();
@@ -110,10 +107,9 @@ class UnfitDiskTest {
             }
             cluster.awaitStatus(status -> isAway(status, "d1"));
 
-            Deadline soon = Deadline.after(Duration.ofSeconds(2));
-            Status.Reply last = cluster.awaitStatus(status -> status.unavailable() == 0 || soon.passed());
-
-            assumeThat(last.unavailable()).isZero();
+            cluster.awaitStatus(status -> status.unavailable() == 0
+                    && status.connectors().stream()
+                            .allMatch(connector -> connector.state().equals("running")));
         }
     }
 }

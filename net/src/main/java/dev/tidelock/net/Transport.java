@@ -48,6 +48,9 @@ public interface Transport extends Messenger, AutoCloseable {
         send(serverId, channel, UnsafeByteOperations.unsafeWrap(message));
     }
 
+    /** Closes the connection to the server, which loses all that is queued on it. The next message dials again. */
+    void disconnect(String serverId, String reason);
+
     /** Why the connection to the server last closed or failed, in words for an operator. */
     String whyLost(String serverId);
 

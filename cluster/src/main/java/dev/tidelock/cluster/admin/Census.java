@@ -49,6 +49,7 @@ final class Census {
     private final Map<String, Queries.Survey> surveys;
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
     private final Map<String, String> faults = new TreeMap<>();
+    private final Map<String, Symptom> slowByPeers = new HashMap<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
     private final List<Enrolment> members;
@@ -61,6 +62,7 @@ final class Census {
             survey.copies()
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
+            slowByPeers.putAll(survey.slow());
             survey.fills().forEach(fills::add);
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             if (survey.fault() != null) {
@@ -212,7 +214,7 @@ final class Census {
                 server.machine(),
                 server.address(),
                 server.http(),
-                survey != null,
+                survey != null || slow != null,
                 state(enrolment),
                 slow == null ? null : slow.words(),
                 survey == null ? enrolment.version() : survey.release(),
@@ -233,7 +235,7 @@ final class Census {
 
     private @Nullable Symptom whySlow(String server) {
         Queries.Survey survey = surveys.get(server);
-        return survey == null ? null : survey.slow();
+        return (survey == null ? slowByPeers : survey.slow()).get(server);
     }
 
     private Status.ShardStatus status(Shard shard) {
@@ -251,7 +253,8 @@ final class Census {
         for (String server : shard.copies()) {
             CopyReport copy = copies.get(server);
             if (!surveys.containsKey(server)) {
-                needs.add("server " + server + ", which does not answer");
+                needs.add("server " + server + ", which "
+                        + (whySlow(server) == null ? "does not answer" : "answers late"));
             } else if (copy == null && faults.containsKey(server)) {
                 heldBack.add(server);
             } else if (copy == null && shard.isOnlyOn(server)) {

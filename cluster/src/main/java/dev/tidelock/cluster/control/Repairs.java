@@ -3,8 +3,10 @@ package dev.tidelock.cluster.control;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
+import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -12,11 +14,10 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,20 +102,32 @@ final class Repairs {
 
     /** A group first forms with all its copies, so one that is away or has no disk from the start would block it for good. */
     private boolean cannotForm(Shard shard) {
-        Catalog catalog = writer.committed();
-        return !roster.wasLed(shard)
-                && 2 * shard.copies().stream().filter(roster::usable).count()
-                        > shard.copies().size()
-                && shard.copies().stream()
-                        .anyMatch(server -> !roster.usable(server)
-                                && roster.uselessFor(server, config.timing().replaceAfter()))
-                && catalog.deployments().stream()
-                        .flatMap(deployment -> Stream.of(deployment.layout(), deployment.other()))
-                        .filter(Objects::nonNull)
-                        .noneMatch(layout -> layout.shards().contains(shard.id()));
+        List<String> unusable =
+                shard.copies().stream().filter(server -> !roster.usable(server)).toList();
+        if (unusable.isEmpty()
+                || roster.wasLed(shard)
+                || 2 * unusable.size() >= shard.copies().size()) {
+            return false;
+        }
+        List<Deployment> users = writer.committed().deployments().stream()
+                .filter(user -> isOn(user.layout(), shard) || isOn(user.other(), shard))
+                .toList();
+        // A deploy does not wait for a server that has itself said that its disk is unfit.
+        boolean urgent =
+                !users.isEmpty() && roster.hasHeardAll() && unusable.stream().anyMatch(roster::present);
+        return users.stream()
+                        .allMatch(user -> user.stage() == Deployment.Stage.INSTALLING && !isOn(user.other(), shard))
+                && (urgent
+                        || unusable.stream()
+                                .anyMatch(server -> roster.uselessFor(
+                                        server, config.timing().replaceAfter())));
     }
 
-    /** What {@code recover} does, but with no risk, since nothing is deployed on the shard. */
+    private static boolean isOn(@Nullable Layout layout, Shard shard) {
+        return layout != null && layout.shards().contains(shard.id());
+    }
+
+    /** What {@code recover} does, but with no risk, since no connector has run on the shard. */
     private void formWithoutTheAbsent(Shard shard) {
         List<String> survivors = shard.copies().stream().filter(roster::usable).toList();
         LOG.info("Starting {} on {} alone", Shard.label(shard.id()), survivors);

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,6 @@ final class Handovers {
     private static final Duration FLAP_WINDOW = Duration.ofMinutes(1);
     private static final int MAX_DOUBLINGS = 5;
     private static final Duration PARTING_PATIENCE = Duration.ofSeconds(1);
-    private static final Duration WARMING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration BROKEN_PAUSE = Duration.ofMillis(500);
 
     /** The state of one shard's way back to its preferred leader. */
@@ -36,9 +34,6 @@ final class Handovers {
         Deadline due;
 
         CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
-
-        /** The handover by which a demoted server gives the shard up. It does not wait for a return's warm-up. */
-        CompletableFuture<Void> parting = CompletableFuture.completedFuture(null);
 
         Deadline calm = Deadline.after(Duration.ZERO);
         int doublings;
@@ -80,44 +75,22 @@ final class Handovers {
             if (copy.broken()) {
                 abandon(copy);
             } else if (shard != null && slowWatch.isDemoted(catalog, self)) {
-                standDown(catalog, copy, shard);
+                returns.computeIfAbsent(copy.shard(), _ -> new Return()).due = null;
             } else if (shard != null && shard.id() != Shard.CATALOG) {
                 returnHome(catalog, copy, shard);
             }
         }
     }
 
-    /** A slow server's clients gain more from haste than from a warm successor. */
-    private void standDown(Catalog catalog, Copy copy, Shard shard) {
-        Return state = returns.computeIfAbsent(copy.shard(), _ -> new Return());
-        state.due = null;
-        CopyReport report = copy.report();
-        if (!report.leading() || !state.parting.isDone()) {
-            return;
-        }
-        List<String> wanted = candidates(catalog, shard).stream()
-                .filter(server -> !slowWatch.isDemoted(catalog, server))
-                .toList();
-        successor(self, report, wanted).ifPresent(next -> {
-            LOG.info("Giving {} to {}, since this server should lead nothing", Shard.label(shard.id()), next);
-            EngineHost host = copy.host();
-            CompletableFuture<Boolean> warm = CompletableFuture.completedFuture(false);
-            if (host != null) {
-                host.announceSuccessor(catalog.requireServer(next).server());
-                warm = slowWatch.verdict() == null ? warmUps.ask(next, copy) : warm;
-            }
-            state.parting = warm.completeOnTimeout(false, WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenComposeAsync(_ -> copy.group().transferLeadership(next));
-        });
-    }
-
-    /** The shard's copies, best successor first. One at the shard's site keeps its placement rules. */
-    private List<String> candidates(Catalog catalog, Shard shard) {
+    /** The shard's copies, best successor first. One at the shard's site keeps its placement rules. Any thread may ask. */
+    List<String> candidates(Catalog catalog, Shard shard) {
         Set<String> sound = shard.copies().stream()
                 .filter(server -> slowWatch.isSound(catalog, server))
                 .collect(Collectors.toSet());
+        Set<String> congested = slowWatch.congestedPeers();
         return shard.copies().stream()
-                .sorted(Comparator.comparing((String server) -> sound.contains(server))
+                .sorted(Comparator.comparing((String server) -> !congested.contains(server))
+                        .thenComparing(sound::contains)
                         .thenComparing(shard.intended()::contains)
                         .thenComparing(shard.preferred()::equals)
                         .thenComparing(server ->

@@ -87,7 +87,7 @@ public final class Queries {
      * A server's copies, and the buffers at the shards it leads.
      *
      * @param fault why it turns all clients away, in words that follow "which"
-     * @param slow why it is slow; null if it is not
+     * @param slow the slow ones among itself and its peers, with the reasons
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -95,7 +95,7 @@ public final class Queries {
             List<Fill> fills,
             List<FullPort> fullPorts,
             @Nullable String fault,
-            @Nullable Symptom slow,
+            Map<String, Symptom> slow,
             String release) {}
 
     /** A port that turns new clients away, and why. */
@@ -188,7 +188,7 @@ public final class Queries {
                             .toList(),
                     parts.stream().flatMap(Queries::fullPorts).toList(),
                     fault.get().orElse(null),
-                    slowWatch.verdict(),
+                    slowWatch.verdicts(),
                     Release.VERSION);
         });
     }

@@ -39,7 +39,7 @@ public final class Steward implements AutoCloseable {
     private final Copies copies;
     private final Leaders leaders;
     private final Gauges gauges;
-    private final SlowWatch slowWatch;
+    private final Demotions demotions;
     private final Handovers handovers;
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
@@ -80,9 +80,9 @@ public final class Steward implements AutoCloseable {
         this.copies = copies;
         this.leaders = leaders;
         this.gauges = gauges;
-        this.slowWatch = slowWatch;
         handovers =
                 new Handovers(self, copies, warmUps, slowWatch, config.timing().returnAfter());
+        demotions = new Demotions(self, view, copies, warmUps, slowWatch, handovers, () -> health().ready());
         saves = new Saves(self, view.get(), System::nanoTime);
     }
 
@@ -93,6 +93,7 @@ public final class Steward implements AutoCloseable {
         });
         learnAddresses();
         thread.start();
+        demotions.start();
     }
 
     /** Starts the catalog of a new cluster. */
@@ -198,7 +199,6 @@ public final class Steward implements AutoCloseable {
             copies.all().forEach(Copy::prepareForFailover);
             copies.reviewService();
         }
-        slowWatch.review(catalog, copies.led().stream().anyMatch(shard -> shard != Shard.CATALOG));
         handovers.review(catalog);
         begun = true;
     }
@@ -271,6 +271,7 @@ public final class Steward implements AutoCloseable {
         closed = true;
         wake.release();
         Uninterruptibles.joinUninterruptibly(thread);
+        demotions.close();
         handovers.handOverAll(view.get());
         save(view.get());
     }

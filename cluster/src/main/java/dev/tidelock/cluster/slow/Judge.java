@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
     private static final int WORSE_FACTOR = 3;
     private static final long WORSE_BY_MILLIS = 50;
+
+    /** A thin link's queue grows on its busiest connection, and the others wait only a little. */
+    private static final long NOTICEABLE_MILLIS = 20;
+
     private static final double BUSY_CORES = 0.5;
     private static final double BUSIER_FACTOR = 1.25;
 
@@ -28,6 +32,9 @@ final class Judge {
 
     /** A client that waits for an answer pings each second. */
     private static final long UNREACHED_MILLIS = 2000;
+
+    /** For so long after it has caught up, a server that has started may be late from compiling its code. */
+    private static final long COLD_MILLIS = 30_000;
 
     private static final long CALM_MILLIS = 10_000;
 
@@ -44,13 +51,16 @@ final class Judge {
      * @param cores the processor time that it uses
      * @param unvisitedMillis since any client's bytes arrived
      * @param leading whether it leads a shard that clients could want
+     * @param caughtUp whether its copies have caught up since it started. Until then they fill its links and its disk.
      */
-    record Own(long syncMillis, long lateMillis, double cores, long unvisitedMillis, boolean leading) {}
+    record Own(
+            long syncMillis, long lateMillis, double cores, long unvisitedMillis, boolean leading, boolean caughtUp) {}
 
     private @Nullable Symptom latest;
     private @Nullable Symptom verdict;
     private long reviewedMillis;
     private long leadingSinceMillis;
+    private long coldUntilMillis = Long.MIN_VALUE;
     private long onsetMillis;
     private long calmSinceMillis;
     private long relapseUntilMillis = Long.MIN_VALUE;
@@ -74,7 +84,12 @@ final class Judge {
                 .or(() -> delayed(own, peers))
                 .or(() -> slowDisk(own, peers))
                 .orElse(null);
-        onsetMillis = paused || latest == null ? nowMillis : onsetMillis;
+        if (paused || latest == null) {
+            // A disk that hangs shows only once the last second has no fsync that ended.
+            boolean hangs = !paused && symptom != null && symptom.cause() == Cause.DISK;
+            onsetMillis = nowMillis - (hangs ? Math.min(own.syncMillis(), Samples.PRESENT.toMillis()) : 0);
+        }
+        coldUntilMillis = own.caughtUp() ? coldUntilMillis : nowMillis + COLD_MILLIS;
         latest = symptom;
         // Without reports nothing shows calm: they may be stuck on the slow link.
         if (symptom == null && !peers.isEmpty()) {
@@ -82,9 +97,17 @@ final class Judge {
             return;
         }
         calmSinceMillis = nowMillis;
-        if (symptom != null && (symptom.cause() == Cause.CLIENTS || nowMillis - onsetMillis >= LASTING_MILLIS)) {
+        if (symptom != null && isOfStart(symptom, own, nowMillis)) {
+            onsetMillis = nowMillis;
+        } else if (symptom != null && (symptom.cause() == Cause.CLIENTS || nowMillis - onsetMillis >= LASTING_MILLIS)) {
             convict(symptom, peers, nowMillis);
         }
+    }
+
+    /** Such a server stays suspect, and so gets no lead. */
+    private boolean isOfStart(Symptom symptom, Own own, long nowMillis) {
+        return !own.leading()
+                && (!own.caughtUp() || (symptom.cause() == Cause.PROCESSOR && nowMillis < coldUntilMillis));
     }
 
     private void convict(Symptom symptom, List<Report> peers, long nowMillis) {
@@ -125,16 +148,17 @@ final class Judge {
     private static Optional<Symptom> delayed(Own own, List<Report> peers) {
         List<Report> accusers = peers.stream()
                 .filter(peer -> peer.othersDelayMillis() <= OVERLOADED_MILLIS)
-                .filter(peer -> isFarWorse(peer.delayMillis(), peer.othersDelayMillis()))
+                .filter(peer -> isWorse(peer.delayMillis(), peer.othersDelayMillis(), NOTICEABLE_MILLIS))
                 .toList();
         if (!areMost(accusers, peers)) {
             return Optional.empty();
         }
-        long delay = median(accusers, Report::delayMillis);
+        long delay = accusers.stream().mapToLong(Report::delayMillis).sum() / accusers.size();
+        long usual = median(accusers, Report::othersDelayMillis);
         Cause cause = isFarWorse(delay, own.lateMillis()) ? Cause.LINKS : Cause.PROCESSOR;
-        return cause == Cause.PROCESSOR && isOverworked(own, peers)
+        return !isFarWorse(delay, usual) || (cause == Cause.PROCESSOR && isOverworked(own, peers))
                 ? Optional.empty()
-                : Optional.of(new Symptom(cause, delay, median(accusers, Report::othersDelayMillis)));
+                : Optional.of(new Symptom(cause, delay, usual));
     }
 
     /** Its work would make any successor as late, or is the compiling that follows a start. That is for the balancer. */
@@ -158,8 +182,11 @@ final class Judge {
     }
 
     private static boolean isFarWorse(long millis, long thanMillis) {
-        return thanMillis != Samples.NONE
-                && millis >= Math.max(WORSE_FACTOR * thanMillis, thanMillis + WORSE_BY_MILLIS);
+        return isWorse(millis, thanMillis, WORSE_BY_MILLIS);
+    }
+
+    private static boolean isWorse(long millis, long thanMillis, long byMillis) {
+        return thanMillis != Samples.NONE && millis >= Math.max(WORSE_FACTOR * thanMillis, thanMillis + byMillis);
     }
 
     private static boolean areMost(List<Report> some, List<Report> all) {

@@ -29,15 +29,12 @@ final class Probes {
     private static final double BAD_MOMENTS_QUANTILE = 0.9;
     private static final byte PROBE = 0;
     private static final byte ECHO = 1;
-    private static final Duration REPORT_LIFE = Duration.ofSeconds(2);
 
     /** A route that has been longer for so long is the usual one. */
     private static final Duration QUICKEST_LIFE = Duration.ofDays(1);
 
-    private record Received(ByteString report, Deadline expiry) {}
-
     /** One server with which this one shares a shard. */
-    static final class Peer {
+    final class Peer {
         final Server server;
 
         /** What round trips took beyond the quickest, so that distance is no fault. */
@@ -46,7 +43,7 @@ final class Probes {
         private final Samples recentDelays = new Samples(Samples.RECENT);
         private volatile long echoedNanos = System.nanoTime();
         private final AtomicReference<ByteString> unsent = new AtomicReference<>(ByteString.EMPTY);
-        private volatile @Nullable Received received;
+        private volatile @Nullable ByteString received;
 
         // Owned by the loop.
         private long quickestNanos = Long.MAX_VALUE;
@@ -73,11 +70,18 @@ final class Probes {
             unsent.set(Codec.write(report));
         }
 
-        /** Empty unless one has come lately. */
+        /** The latest, for as long as the peer is heard. A later one may be queued for seconds on a thin link. */
         Optional<Report> report() {
             return Optional.ofNullable(received)
-                    .filter(last -> !last.expiry().passed())
-                    .map(last -> Codec.read(last.report(), Report.class));
+                    .filter(_ -> transport.loop().nowNanos() < transport.suspectedFromNanos(server.id()))
+                    .map(last -> Codec.read(last, Report.class));
+        }
+
+        /** The next connection starts with no queue, and perhaps with a restarted peer. */
+        private void disconnected() {
+            received = null;
+            delays.clear();
+            echoedNanos = System.nanoTime();
         }
 
         private void echoed(long nanos) {
@@ -100,6 +104,7 @@ final class Probes {
     Probes(Transport transport) {
         this.transport = transport;
         transport.onMessage(Channels.PROBES, this::receive);
+        transport.onPeerLost(server -> Optional.ofNullable(peers.get(server)).ifPresent(Peer::disconnected));
     }
 
     /** Probes these servers from now on. One that has moved starts afresh. */
@@ -129,7 +134,7 @@ final class Probes {
             peer.echoed(System.nanoTime() - sentNanos);
         }
         if (peer != null && fields.hasRemaining()) {
-            peer.received = new Received(ByteString.copyFrom(fields), Deadline.after(REPORT_LIFE));
+            peer.received = ByteString.copyFrom(fields);
         }
     }
 

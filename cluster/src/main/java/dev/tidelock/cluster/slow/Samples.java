@@ -36,6 +36,10 @@ final class Samples {
         samples.add(new Sample(expire(), TimeUnit.NANOSECONDS.toMillis(Math.max(0, nanos))));
     }
 
+    synchronized void clear() {
+        samples.clear();
+    }
+
     long quantileMillis(double share) {
         return quantile(LongStream.of(millis()), share);
     }

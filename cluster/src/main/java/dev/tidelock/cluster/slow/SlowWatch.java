@@ -3,14 +3,19 @@ package dev.tidelock.cluster.slow;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.slow.Probes.Peer;
 import dev.tidelock.cluster.slow.Report.Standing;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.storage.WatchedDisk;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Knows whether this server or a peer is slow. It measures, exchanges reports with the servers that share a shard with
- * this one, and asks the {@link Judge}. The steward's thread calls {@link #review}, and any thread may ask. Only who
+ * this one, and asks the {@link Judge}. One thread calls {@link #review}, and any may ask. Only who
  * leads rests on it, never an answer.
  */
 public final class SlowWatch {
@@ -28,17 +33,26 @@ public final class SlowWatch {
     /** A sound disk also takes long over some fsyncs, such as a snapshot's. */
     private static final double SYNC_QUANTILE = 0.25;
 
+    /** A handover that had to wait so long behind a link's queue would be given up. */
+    private static final long CONGESTED_MILLIS = 400;
+
     private final String self;
+    private final Transport transport;
     private final WatchedDisk disk;
     private final ClientContact clients;
     private final Probes probes;
     private final Samples syncs = new Samples(Samples.PRESENT);
+
+    /** One for each review. An idle disk reports these, since a peer's hung disk may be what has stopped the commits. */
+    private final Samples recentSyncs = new Samples(Samples.RECENT);
+
     private final Samples lateTicks = new Samples(Samples.PRESENT);
     private volatile @Nullable Symptom verdict;
+    private volatile List<Peer> peers = List.of();
 
-    // Owned by the steward's thread.
+    // Owned by the reviewing thread.
     private Judge judge = new Judge();
-    private List<Peer> peers = List.of();
+    private boolean caughtUp;
     private long peersVersion;
     private long cpuNanos;
     private long cpuReadNanos = System.nanoTime();
@@ -46,6 +60,7 @@ public final class SlowWatch {
 
     public SlowWatch(Transport transport, WatchedDisk disk, ClientContact clients) {
         self = transport.serverId();
+        this.transport = transport;
         this.disk = disk;
         this.clients = clients;
         probes = new Probes(transport);
@@ -61,6 +76,22 @@ public final class SlowWatch {
     /** Why this server is slow; null if it is not. */
     public @Nullable Symptom verdict() {
         return verdict;
+    }
+
+    /** Why each slow one among this server and its peers is slow. A peer may be too slow to answer for itself. */
+    public Map<String, Symptom> verdicts() {
+        Map<String, Symptom> verdicts = new HashMap<>();
+        peers.forEach(peer -> peer.report().map(Report::verdict).ifPresent(why -> verdicts.put(peer.server.id(), why)));
+        Optional.ofNullable(verdict).ifPresent(why -> verdicts.put(self, why));
+        return verdicts;
+    }
+
+    /** The peers to which a handover would come too late. */
+    public Set<String> congestedPeers() {
+        return peers.stream()
+                .filter(peer -> peer.delayMillis() >= CONGESTED_MILLIS)
+                .map(peer -> peer.server.id())
+                .collect(Collectors.toSet());
     }
 
     /** Whether this server or a peer should lead nothing, since it is slow or an operator has demoted it. */
@@ -79,8 +110,9 @@ public final class SlowWatch {
                 .isPresent();
     }
 
-    /** Call it a few times a second, with whether this server leads a shard other than the catalog. */
-    public void review(Catalog catalog, boolean leading) {
+    /** Call it a few times a second, with the shards that this server leads, and whether its copies have caught up. */
+    public void review(Catalog catalog, Set<Integer> led, BooleanSupplier ready) {
+        caughtUp = caughtUp || ready.getAsBoolean();
         if (catalog.version() != peersVersion) {
             peersVersion = catalog.version();
             peers = probes.aimAt(peersIn(catalog));
@@ -92,12 +124,28 @@ public final class SlowWatch {
                 lateTicks.quantileMillis(Probes.DELAY_QUANTILE),
                 peers.isEmpty() ? 0 : cores(),
                 clients.unvisitedMillis(),
-                leading);
-        List<Report> reports =
-                peers.stream().flatMap(peer -> peer.report().stream()).toList();
+                led.stream().anyMatch(shard -> shard != Shard.CATALOG),
+                caughtUp);
+        if (own.syncMillis() != Samples.NONE) {
+            recentSyncs.add(TimeUnit.MILLISECONDS.toNanos(own.syncMillis()));
+        }
+        List<Report> reports = peers.stream()
+                .flatMap(peer -> peer.report().map(report -> report.delayedAtLeast(peer.delayMillis())).stream())
+                .toList();
         judge.review(own, reports, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         publish(judge.verdict());
         peers.forEach(peer -> peer.tell(reportFor(peer, own)));
+        if (verdict != null && !led.isEmpty()) {
+            dropQueuesIfAllCongested();
+        }
+    }
+
+    /** Followers would go on hearing a leader's old messages, and its resignation only after them. */
+    private void dropQueuesIfAllCongested() {
+        Set<String> congested = congestedPeers();
+        if (congested.size() == peers.size() && verdict instanceof Symptom why && why.cause() == Symptom.Cause.LINKS) {
+            congested.forEach(peer -> transport.disconnect(peer, "its queue would hold up a handover"));
+        }
     }
 
     private void publish(@Nullable Symptom next) {
@@ -113,7 +161,8 @@ public final class SlowWatch {
         var others = peers.stream().filter(other -> !other.equals(peer)).mapToLong(Peer::yardstickMillis);
         return new Report(
                 judge.standing(),
-                own.syncMillis(),
+                judge.verdict(),
+                own.syncMillis() == Samples.NONE ? recentSyncs.quantileMillis(SYNC_QUANTILE) : own.syncMillis(),
                 own.cores(),
                 peer.delayMillis(),
                 Samples.quantile(others, 0.5),

@@ -10,18 +10,18 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class JudgeTest {
-    private static final Own WELL = new Own(2, 0, 0.3, 0, true);
-    private static final Own SLOW_DISK = new Own(150, 0, 0.3, 0, true);
-    private static final Own UNVISITED = new Own(2, 0, 0.3, 1_000_000, true);
+    private static final Own WELL = new Own(2, 0, 0.3, 0, true, true);
+    private static final Own SLOW_DISK = new Own(150, 0, 0.3, 0, true, true);
+    private static final Own UNVISITED = new Own(2, 0, 0.3, 1_000_000, true, true);
     private static final Report CONTENT = seeing(1, 1);
     private static final Report DELAYED = seeing(200, 1);
-    private static final Report MISSING = new Report(Standing.SOUND, 2, 0.3, 1, 1, 2000);
+    private static final Report MISSING = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, 2000);
 
     private final Judge judge = new Judge();
     private long nowMillis;
 
     private static Report seeing(long delayMillis, long othersDelayMillis) {
-        return new Report(Standing.SOUND, 2, 0.3, delayMillis, othersDelayMillis, 0);
+        return new Report(Standing.SOUND, null, 2, 0.3, delayMillis, othersDelayMillis, 0);
     }
 
     private @Nullable Symptom after(int seconds, Own own, Report... peers) {
@@ -35,13 +35,29 @@ class JudgeTest {
     @Test
     void aDelayIsLaidToTheLinksUnlessTheLoopIsLateToo() {
         assertThat(after(4, WELL, DELAYED, DELAYED)).isEqualTo(new Symptom(Cause.LINKS, 200, 1));
-        assertThat(after(1, new Own(2, 120, 0.2, 0, true), DELAYED, DELAYED))
+        assertThat(after(1, new Own(2, 120, 0.2, 0, true, true), DELAYED, DELAYED))
                 .isEqualTo(new Symptom(Cause.PROCESSOR, 200, 1));
     }
 
     @Test
+    void aThinLinkCountsThoughItsQueueIsOnOneConnection() {
+        assertThat(after(3, WELL, seeing(400, 9), seeing(40, 9))).isEqualTo(new Symptom(Cause.LINKS, 220, 9));
+    }
+
+    @Test
+    void aServerThatHasJustStartedIsOnlySuspectUnlessItLeads() {
+        assertThat(after(60, new Own(150, 0, 0.3, 0, false, false), DELAYED, DELAYED))
+                .isNull();
+        assertThat(after(20, new Own(2, 120, 0.3, 0, false, true), DELAYED, DELAYED))
+                .isNull();
+        assertThat(judge.standing()).isEqualTo(Standing.SUSPECT);
+        assertThat(after(3, new Own(2, 120, 0.3, 0, true, true), DELAYED, DELAYED))
+                .isNotNull();
+    }
+
+    @Test
     void aDiskIsComparedOnlyWithDisksThatWork() {
-        Report idle = new Report(Standing.SOUND, Samples.NONE, 0.3, 1, 1, 0);
+        Report idle = new Report(Standing.SOUND, null, Samples.NONE, 0.3, 1, 1, 0);
         assertThat(after(60, SLOW_DISK, idle, idle)).isNull();
         assertThat(after(4, SLOW_DISK, CONTENT, CONTENT)).isEqualTo(new Symptom(Cause.DISK, 150, 2));
     }
@@ -50,7 +66,7 @@ class JudgeTest {
     void complaintsCountOnlyAgainstALeaderThatNoClientReaches() {
         assertThat(after(60, WELL, MISSING, MISSING)).isNull();
         assertThat(after(60, UNVISITED, CONTENT, CONTENT)).isNull();
-        assertThat(after(60, new Own(2, 0, 0.3, 1_000_000, false), MISSING, MISSING))
+        assertThat(after(60, new Own(2, 0, 0.3, 1_000_000, false, true), MISSING, MISSING))
                 .isNull();
         assertThat(after(1, UNVISITED, MISSING, CONTENT))
                 .as("clients have yet to find a new leader")
@@ -67,16 +83,18 @@ class JudgeTest {
 
     @Test
     void evenOverloadMakesNobodySuspect() {
-        Report overloaded = new Report(Standing.SOUND, 200, 1, 3000, 250, 0);
-        assertThat(after(1800, new Own(400, 20, 1, 0, true), overloaded, overloaded))
+        Report overloaded = new Report(Standing.SOUND, null, 200, 1, 3000, 250, 0);
+        assertThat(after(1800, new Own(400, 20, 1, 0, true, true), overloaded, overloaded))
                 .isNull();
         assertThat(judge.standing()).isEqualTo(Standing.SOUND);
     }
 
     @Test
     void itsOwnWorkExcusesALateLoopButNoSlowLink() {
-        assertThat(after(60, new Own(2, 120, 1.5, 0, true), DELAYED, DELAYED)).isNull();
-        assertThat(after(4, new Own(2, 5, 1.5, 0, true), DELAYED, DELAYED)).isNotNull();
+        assertThat(after(60, new Own(2, 120, 1.5, 0, true, true), DELAYED, DELAYED))
+                .isNull();
+        assertThat(after(4, new Own(2, 5, 1.5, 0, true, true), DELAYED, DELAYED))
+                .isNotNull();
     }
 
     @Test
@@ -114,7 +132,7 @@ class JudgeTest {
 
     @Test
     void onlyOneOfThreeIsSlow() {
-        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, 2, 0.3, 1, 1, 0)))
+        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, null, 2, 0.3, 1, 1, 0)))
                 .isNull();
     }
 

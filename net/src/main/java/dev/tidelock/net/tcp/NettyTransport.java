@@ -181,6 +181,11 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public void disconnect(String serverId, String reason) {
+        onLoop(() -> peer(serverId).lose(reason));
+    }
+
+    @Override
     public String whyLost(String serverId) {
         return peer(serverId).whyLost;
     }

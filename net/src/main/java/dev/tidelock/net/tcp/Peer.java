@@ -279,7 +279,7 @@ final class Peer {
         }
     }
 
-    private void lose(String reason) {
+    void lose(String reason) {
         PeerConnection connection = adopted != null ? adopted : dialling;
         adopted = null;
         dialling = null;

@@ -26,8 +26,6 @@ public final class Leader {
     /** Two followers can commit without the leader's disk, but what it has yet to write waits in memory. */
     private static final long MAX_UNSAVED_BYTES = 32 << 20;
 
-    private static final long STALLED_DISK_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** How long before it resigns for want of a majority it warns its clients. */
     private static final long WARNING_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -183,8 +181,6 @@ public final class Leader {
             resign("", "no majority answers");
         } else if (successor != null && now >= handoverEndsNanos) {
             resign("", "the handover to " + successor + " took too long");
-        } else if (raft.writes.longestWaitNanos() > STALLED_DISK_NANOS && reachedByQuorum(0) > log.savedIndex()) {
-            resign("", "its disk has stalled");
         } else if (now >= heartbeatNanos) {
             heartbeatNanos = nextHeartbeatNanos();
             followers.values().forEach(Progress::heartbeat);

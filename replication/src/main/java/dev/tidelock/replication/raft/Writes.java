@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /** The writes that are on their way to the disk, and what waits for them. */
 final class Writes {
-    private record Waiter(long writes, long sinceNanos, Runnable action) {}
+    private record Waiter(long writes, Runnable action) {}
 
     private final Host host;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -26,7 +26,7 @@ final class Writes {
         if (isIdle()) {
             action.run();
         } else {
-            waiters.add(new Waiter(issued, host.nowNanos(), action));
+            waiters.add(new Waiter(issued, action));
         }
     }
 
@@ -39,9 +39,5 @@ final class Writes {
 
     boolean isIdle() {
         return saved == issued;
-    }
-
-    long longestWaitNanos() {
-        return waiters.isEmpty() ? 0 : host.nowNanos() - waiters.element().sinceNanos();
     }
 }
