@@ -43,4 +43,4 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 **Errors.** A link reported its latest failure, which in a search is a matter of chance: 1 of 8 errors named the leader that could not be reached, and none spoke of 171 resets in 15 s.
 `Trouble` now ranks the two above all else. A call without a timeout must not fail, since its outcome would be unknown, so they are warnings too.
 
-**Tests.** `clients/conformance/test_networks.py`, `AnswerBudgetTest`, and the scripts `large_put_never_crosses_slow_link`, `proxy_resets_go_unsaid` and `unreachable_leader_is_not_named`.
+**Tests.** `clients/conformance/test_networks.py`, `AnswerBudgetTest`, and the scripts `large_put_never_crosses_slow_link`, `proxy_resets_go_unsaid` and `one_address_serves_all`.

@@ -47,7 +47,9 @@ def _free_ports(count: int) -> int:
 
 
 class Cluster:
-    def __init__(self, size: int, tls: bool) -> None:
+    def __init__(self, size: int, tls: bool, advertised_host: str = "127.0.0.1") -> None:
+        """At any other advertised host the servers reach each other, but no client reaches them."""
+        self._host = advertised_host
         self.folder = Path(tempfile.mkdtemp(prefix="tidelock-conformance-"))
         first = _free_ports(3 * size)
         self.ports = {"abc"[i]: first + 3 * i for i in range(size)}
@@ -66,7 +68,8 @@ class Cluster:
         with ExitStack() as undo:
             undo.push(self)
             if self.environment["TIDELOCK_CA"]:
-                self.run("credentials", "init", *(f"{server}=127.0.0.1" for server in self.ports))
+                hosts = ",".join({"127.0.0.1", self._host})
+                self.run("credentials", "init", *(f"{server}={hosts}" for server in self.ports))
                 self.environment["TIDELOCK_TOKEN"] = self.token("--client=*", "--put=*", "--take=*", "--admin=*")
             for server in self.ports:
                 self._start(server)
@@ -81,7 +84,7 @@ class Cluster:
         logs = _HERE / "target/logs"
         logs.mkdir(parents=True, exist_ok=True)
         for log in self.folder.glob("*.log"):
-            shutil.copy(log, logs / f"{log.stem}-of-{len(self.ports)}.log")
+            shutil.copy(log, logs / f"{log.stem}-of-{len(self.ports)}-at-{self._host}.log")
         shutil.rmtree(self.folder)
 
     def address(self, server: str) -> str:
@@ -172,9 +175,10 @@ class Cluster:
         return status if all_up and status["shards"] and status["underReplicated"] + status["unavailable"] == 0 else {}
 
     def _start(self, server: str) -> None:
-        seeds = ",".join(f"127.0.0.1:{port + 2}" for port in self.ports.values())
+        seeds = ",".join(f"{self._host}:{port + 2}" for port in self.ports.values())
         command = [_LAUNCHER, "server", f"--id={server}", f"--site={server}", f"--data={server}"]
         command += [f"--listen={self.address(server)}", f"--seeds={seeds}"]
+        command += [f"--advertise={self._host}", f"--peer={self._host}:{self.ports[server] + 2}"]
         if self.environment["TIDELOCK_CA"]:
             command.append(f"--credentials=tidelock-credentials/servers/{server}")
         with open(self.folder / f"{server}.log", "ab") as log:

@@ -1,5 +1,6 @@
 import { randomInt } from "node:crypto";
 import { type StatusObject, status } from "@grpc/grpc-js";
+import { Detour } from "./detour.js";
 import { type Code, TidelockError } from "./errors.js";
 import { type Fed, Feed } from "./feed.js";
 import type { Call, Channel, Servers } from "./servers.js";
@@ -52,6 +53,7 @@ interface Stream {
   readonly call: Call;
   /** On an old connection, and not yet greeted. */
   unproven: boolean;
+  connected: boolean;
   /** Since its last message. */
   quietTicks: number;
   /** Those of them since anything arrived on its connection. */
@@ -96,11 +98,14 @@ function serverOf(opened: Opened): string {
  *
  * A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
  * arrives on its connection.
+ *
+ * If the leader cannot be reached, another server relays the stream: see `Detour`.
  */
 export class Link {
   readonly #servers: Servers;
   readonly #listener: Listener;
   readonly #trouble: Trouble;
+  readonly #detour: Detour;
   readonly #streams = new Map<string, Stream>();
   /** Servers that were asked in this round of the search. Redirects that run in a circle stop at them. */
   readonly #asked = new Set<string>();
@@ -123,6 +128,7 @@ export class Link {
     this.#servers = servers;
     this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
     this.#listener = listener;
+    this.#detour = new Detour(servers);
     this.#trouble = new Trouble(open.port ?? "");
   }
 
@@ -160,7 +166,10 @@ export class Link {
     }
     for (const other of this.#streams.values()) {
       if (other !== stream) countQuietTick(other);
-      if (needsNewConnection(other, other === stream)) this.#broke(other, "no answer");
+      const unanswered = this.#isUnanswered(other);
+      if (unanswered) this.#missed(other.address);
+      const stranded = unanswered && other === stream && this.#detour.tryRedial(this.#copies);
+      if (stranded || needsNewConnection(other, other === stream)) this.#broke(other, "no answer");
     }
     if (this.#searchTicks >= LONG_SEARCH_TICKS && this.#everOpened && !this.#current) this.#trouble.searchIsLong();
     const roundMs = this.#searchTicks < EAGER_SEARCH_TICKS ? 75 : 250;
@@ -181,6 +190,7 @@ export class Link {
       this.#listener.end(new TidelockError("BAD_REQUEST", "the client name has half of a surrogate pair"));
       return;
     }
+    if (this.#detour.isNeeded()) this.#ask(this.#detour.gateway());
     if (this.#lostLeader !== "") {
       for (const address of this.#copies) {
         if (!this.#servers.isTroubled(address)) this.#ask(address);
@@ -219,11 +229,33 @@ export class Link {
     return !!stream && (stream.behindTransfer || stream.channel.sendsLarge || stream.quietTicks < FIRST_BYTES_TICKS);
   }
 
+  #isUnanswered(stream: Stream): boolean {
+    const excused = stream === this.#current ? this.#mayBeInTransfer() : stream.connected;
+    return stream.stillTicks >= GREETING_TICKS && !excused;
+  }
+
+  /** If that is the leader, the server that named it is asked again at once, now to relay. */
+  #missed(address: string): void {
+    if (this.#detour.missed(address)) this.#askAgain(this.#detour.gateway());
+  }
+
+  #askAgain(address: string): void {
+    this.#asked.delete(address);
+    this.#ask(address);
+  }
+
+  /** Moving to the same server under another address would only start a transfer again. */
+  #staysOn(current: Stream, other: Opened): boolean {
+    const endsRelay = this.#detour.relayedTo !== "" && !other.relayed && current.quietTicks < SUSPECT_TICKS;
+    return !endsRelay && this.#mayBeInTransfer() && current.server === serverOf(other);
+  }
+
   #openStream(address: string): void {
     const unproven = this.#servers.isConnected(address);
     const stream: Stream = {
       address,
       unproven,
+      connected: unproven,
       ...this.#servers.call(address),
       quietTicks: 0,
       stillTicks: 0,
@@ -237,6 +269,7 @@ export class Link {
     this.#streams.set(address, stream);
     stream.call.on("metadata", () => {
       stream.unproven = false;
+      stream.connected = true;
     });
     stream.call.on("data", (response: Response) => this.#onMessage(stream, response));
     // The end of a stream may be reported ahead of its last messages, which say where to go or why to stop.
@@ -244,7 +277,8 @@ export class Link {
     stream.call.on("end", () =>
       setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
     );
-    stream.call.write({ open: { ...this.#open, lostLeader: this.#lostLeader } });
+    const unreachableLeader = this.#mayBeInTransfer() ? "" : this.#detour.unreachableLeader(address);
+    stream.call.write({ open: { ...this.#open, lostLeader: this.#lostLeader, unreachableLeader } });
   }
 
   #switchFeed(feed: Open["feed"]): void {
@@ -291,13 +325,15 @@ export class Link {
   #onMessage(stream: Stream, response: Response): void {
     if (stream.dropped) return;
     const opened = stream === this.#current ? undefined : response.opened;
-    if (opened && this.#mayBeInTransfer() && this.#current?.server === serverOf(opened)) {
-      // Moving to the same server under another address would only start the transfer again.
-      this.#current.aliases.add(stream.address);
+    if (opened && this.#current && this.#staysOn(this.#current, opened)) {
+      if (!opened.relayed) this.#current.aliases.add(stream.address);
       stream.quietTicks = 0;
       this.#drop(stream);
       return;
     }
+    const dialling = opened?.relayed ? this.#streams.get(opened.leader ?? "") : undefined;
+    // Its connection then outlasts it, since that may only be slow to come about.
+    if (dialling && !dialling.connected) dialling.quietTicks = 0;
     if (stream !== this.#current || stream.quietTicks >= SUSPECT_TICKS) {
       this.#servers.answered(stream.address);
       if (opened || stream === this.#current) this.#settleOn(stream);
@@ -310,12 +346,16 @@ export class Link {
       const isPutPort = opened.isPutPort ?? false;
       const cluster = opened.cluster ?? "";
       this.#open = { ...this.#open, resume: false, generation: opened.generation ?? 0, isPutPort, cluster };
+      this.#detour.opened(stream.address, opened);
       this.#noteCopies(stream.address, opened.fallbacks ?? []);
       this.#listener.onOpened(opened);
     }
     if (stream === this.#current) {
       for (const run of response.completed) this.#outcomes += run.steps?.length ?? 0;
-      if (response.completed.length + response.notCompleted.length > 0) this.#trouble.operationAnswered();
+      const answers = response.completed.length + response.notCompleted.length > 0;
+      if (answers) this.#trouble.operationAnswered();
+      // Any other response may have come in the middle of a large put.
+      if ((answers || !stream.channel.sendsLarge) && this.#detour.tryReturn()) this.#askAgain(this.#detour.relayedTo);
       this.#listener.onResponse(response);
     }
     if (response.nextLeader && !stream.dropped) this.#servers.connectAhead(response.nextLeader);
@@ -348,6 +388,7 @@ export class Link {
     this.#current = stream;
     stream.aliases.clear();
     this.#trouble.searchEnded();
+    this.#detour.searchEnded();
     this.#lostLeader = "";
     this.#asked.clear();
     this.#searchTicks = 0;
@@ -367,6 +408,7 @@ export class Link {
     if (stream.address === this.#rejectedBy) this.#rejectedSince = undefined;
     this.#noteCopies(leader, fallbacks);
     this.#trouble.redirected(stream.address, leader, fallbacks);
+    if (this.#detour.redirected(stream.address, leader)) this.#missed(leader);
     if (this.#streams.has(leader)) {
       // Asking the others again is then of use only if that one does not last.
       this.#lostLeader = leader;
@@ -379,12 +421,12 @@ export class Link {
   #openAfter(stream: Stream, generation: Open["follows"]): void {
     this.#open = { ...this.#open, follows: generation ?? 0 };
     this.#drop(stream);
-    this.#asked.delete(stream.address);
-    this.#ask(stream.address);
+    this.#askAgain(stream.address);
   }
 
   #rejected(stream: Stream, error: TidelockError): void {
     this.#drop(stream);
+    if (this.#lostLeader === stream.address) this.#lostLeader = "";
     this.#endUnlessPassing(stream.address, error);
   }
 
@@ -404,6 +446,7 @@ export class Link {
     this.#trouble.broke(stream.address, cause);
     this.#drop(stream);
     this.#servers.broken(stream.address, stream.channel);
+    if (!stream.connected) this.#missed(stream.address);
   }
 
   #drop(stream: Stream): void {

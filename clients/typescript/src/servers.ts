@@ -86,6 +86,8 @@ function dial(address: string, authorityPem: Buffer | undefined): Channel {
 
 /** The servers that one connection knows of, its channels to them, and which of them have been failing. */
 export class Servers {
+  /** Leaders whose latest stream was relayed, and when to dial each again. */
+  readonly relayedTo = new Map<string, number>();
   readonly #known: Set<string>;
   readonly #channels = new Map<string, Channel>();
   readonly #troubledAtMs = new Map<string, number>();

@@ -32,7 +32,7 @@ export class Trouble {
     if (this.#leader === "" || this.#keepsBeingReset()) return this.wordsOr(this.#latest);
     return (
       `redirected to the port's leader at ${this.#leader}, which cannot be reached (${this.#leaderCause});` +
-      " a client must reach every server at its advertised address"
+      " no other server has relayed the stream"
     );
   }
 

@@ -6,6 +6,8 @@ to those copies ready. Time is counted in ticks of the loop, so a client that wa
 
 A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
 arrives on its connection.
+
+If the leader cannot be reached, another server relays the stream: see `Detour`.
 """
 
 import secrets
@@ -13,6 +15,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from tidelock import _ports_pb2 as wire
+from tidelock._detour import Detour
 from tidelock._errors import Code, TidelockError, from_wire
 from tidelock._feed import Feed, Reader
 from tidelock._servers import Servers
@@ -63,6 +66,10 @@ def _needs_new_connection(stream: Stream, is_open: bool) -> bool:
     return stream.still_ticks >= _ABANDON_TICKS and not stream.channel.brings_items
 
 
+def _is_unanswered(stream: Stream, is_open: bool) -> bool:
+    return stream.still_ticks >= _GREETING_TICKS and not (stream.may_be_in_transfer() if is_open else stream.connected)
+
+
 class Link:
     def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
         self._servers = servers
@@ -88,6 +95,7 @@ class Link:
         # Only this server can take its rejection back. The others redirect to it all along.
         self._rejected_by = ""
         self._trouble = Trouble(opening.port)
+        self._detour = Detour(servers)
 
     def wake(self) -> None:
         """Has the stream ask for requests as soon as it can carry them."""
@@ -122,7 +130,10 @@ class Link:
         for other in list(self._streams.values()):
             if other is not stream:
                 other.stayed_quiet()
-            if _needs_new_connection(other, other is stream):
+            if unanswered := _is_unanswered(other, other is stream):
+                self._missed(other.address)
+            stranded = unanswered and other is stream and self._detour.try_redial(self._copies)
+            if stranded or _needs_new_connection(other, other is stream):
                 self._broke(other, "no answer")
         if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
             self._asked.clear()
@@ -137,6 +148,8 @@ class Link:
 
     def ask_next(self) -> None:
         """Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved."""
+        if self._detour.is_needed():
+            self._ask(self._detour.gateway())
         if self._opening.lost_leader:
             for address in self._copies:
                 if not self._servers.is_troubled(address):
@@ -158,10 +171,7 @@ class Link:
         if stream.dropped:
             return
         opened = stream is not self._current and response.HasField("opened")
-        if opened and self._current is not None and self._current.is_better_than(response.opened):
-            self._current.aliases.add(stream.address)
-            stream.quiet_ticks = 0
-            self._drop(stream)
+        if opened and not self._accept(stream, response.opened):
             return
         if stream is not self._current or stream.quiet_ticks >= _SUSPECT_TICKS:
             self._servers.answered(stream.address)
@@ -171,7 +181,7 @@ class Link:
         if opened:
             self._on_opened(stream, response.opened)
         if stream is self._current:
-            self._on_answers(response)
+            self._on_answers(stream, response)
         if response.next_leader and not stream.dropped:
             self._servers.connect_ahead(response.next_leader)
         if response.HasField("feed") and stream is self._current:
@@ -194,6 +204,31 @@ class Link:
         else:
             self._rejected(stream, TidelockError(final, cause))
 
+    def _accept(self, stream: Stream, opened: wire.Opened) -> bool:
+        """Returns whether to move to a stream that has opened, and drops it otherwise."""
+        current = self._current
+        ends_relay = self._detour.relayed_to and not opened.relayed
+        if current and current.is_better_than(opened) and not (ends_relay and current.quiet_ticks < _SUSPECT_TICKS):
+            if not opened.relayed:
+                current.aliases.add(stream.address)
+            stream.quiet_ticks = 0
+            self._drop(stream)
+            return False
+        dialling = self._streams.get(opened.leader)
+        if opened.relayed and dialling and not dialling.connected:
+            # Its connection then outlasts it, since that may only be slow to come about.
+            dialling.quiet_ticks = 0
+        return True
+
+    def _missed(self, address: str) -> None:
+        """If that is the leader, the server that named it is asked again at once, now to relay."""
+        if self._detour.missed(address):
+            self._ask_again(self._detour.gateway())
+
+    def _ask_again(self, address: str) -> None:
+        self._asked.discard(address)
+        self._ask(address)
+
     def _on_opened(self, stream: Stream, opened: wire.Opened) -> None:
         self._ever_opened = True
         stream.fallbacks = set(opened.fallbacks)
@@ -203,13 +238,17 @@ class Link:
         self._opening.generation = opened.generation
         self._opening.cluster = opened.cluster
         self._opening.is_put_port = opened.is_put_port
+        self._detour.opened(stream.address, opened)
         self._note_copies(stream.address, opened.fallbacks)
         self._listener.on_opened(opened)
 
-    def _on_answers(self, response: wire.Response) -> None:
+    def _on_answers(self, stream: Stream, response: wire.Response) -> None:
         self._outcomes += sum(len(run.steps) for run in response.completed)
-        if response.completed or response.not_completed:
+        if answers := response.completed or response.not_completed:
             self._trouble.operation_answered()
+        # Any other response may have come in the middle of a large put.
+        if (answers or not stream.channel.sends_large) and self._detour.try_return():
+            self._ask_again(self._detour.relayed_to)
         self._listener.on_response(response)
 
     def _switch_feed(self, offer: wire.Feed) -> None:
@@ -249,6 +288,8 @@ class Link:
         if self._current is not None and address in self._current.aliases and self._current.may_be_in_transfer():
             return False
         self._asked.add(address)
+        in_transfer = self._current is not None and self._current.may_be_in_transfer()
+        self._opening.unreachable_leader = "" if in_transfer else self._detour.unreachable_leader(address)
         try:
             self._streams[address] = Stream(self, self._servers, address, self._opening)
         except TidelockError as no_token:
@@ -260,6 +301,7 @@ class Link:
         self._current = stream
         stream.aliases.clear()
         self._trouble.search_ended()
+        self._detour.search_ended()
         self._opening.lost_leader = ""
         self._asked.clear()
         self._search_ticks = 0
@@ -280,6 +322,8 @@ class Link:
             self._rejected_since = None
         self._note_copies(redirect.leader, redirect.fallbacks)
         self._trouble.redirected(stream.address, redirect)
+        if self._detour.redirected(stream.address, redirect.leader):
+            self._missed(redirect.leader)
         if redirect.leader in self._streams:
             # Asking the others again is then of use only if that one does not last.
             self._opening.lost_leader = redirect.leader
@@ -290,11 +334,12 @@ class Link:
         """Shows that this opening is newer than the name's generation, which a late copy of it could not."""
         self._opening.follows = generation
         self._drop(stream)
-        self._asked.discard(stream.address)
-        self._ask(stream.address)
+        self._ask_again(stream.address)
 
     def _rejected(self, stream: Stream, error: TidelockError) -> None:
         self._drop(stream)
+        if self._opening.lost_leader == stream.address:
+            self._opening.lost_leader = ""
         self._end_unless_passing(stream.address, error)
 
     def _end_unless_passing(self, address: str, error: TidelockError) -> None:
@@ -313,6 +358,8 @@ class Link:
         self._trouble.broke(stream.address, cause)
         self._servers.broken(stream.channel)
         self._drop(stream)
+        if not stream.connected:
+            self._missed(stream.address)
 
     def _drop_all_but(self, kept: Stream | None) -> None:
         for stream in list(self._streams.values()):

@@ -66,6 +66,8 @@ class Servers:
     def __init__(self, options: ClusterOptions) -> None:
         self.options = options
         self.ticker = Ticker()
+        # Leaders whose latest stream was relayed, and when to dial each again.
+        self.relayed_to: dict[str, float] = {}
         self._known = dict.fromkeys(options.addresses)
         self._channels: dict[str, Channel] = {}
         self._troubled_at: dict[str, float] = {}
@@ -86,6 +88,9 @@ class Servers:
 
     def is_troubled(self, address: str) -> bool:
         return address in self._troubled_at
+
+    def is_connected(self, address: str) -> bool:
+        return address in self._channels and self._channels[address].grpc.get_state() is grpc.ChannelConnectivity.READY
 
     def may_dial(self, address: str) -> bool:
         since = self._troubled_at.get(address)

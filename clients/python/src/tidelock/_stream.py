@@ -41,7 +41,8 @@ class Stream:
         # Since its last message, and those of them since any on its connection.
         self.quiet_ticks = self.still_ticks = 0
         # On an old connection, and not yet greeted.
-        self.unproven = self.channel.grpc.get_state() is grpc.ChannelConnectivity.READY
+        self.unproven = servers.is_connected(address)
+        self.connected = self.unproven
         self.dropped = False
         # The other copies, as its server named them. They tell one server from another, whatever its address.
         self.fallbacks: set[str] = set()
@@ -102,7 +103,7 @@ class Stream:
     async def _read(self) -> None:
         try:
             await self._call.initial_metadata()
-            self.unproven = False
+            self.unproven, self.connected = False, True
             while (response := await self._call.read()) is not grpc.aio.EOF and not self.dropped:
                 self.channel.responses += 1
                 self._owner.on_message(self, response)

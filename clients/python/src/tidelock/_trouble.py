@@ -34,7 +34,7 @@ class Trouble:
             return self.words_or(self._latest)
         return (
             f"redirected to the port's leader at {self._leader}, which cannot be reached ({self._leader_cause});"
-            " a client must reach every server at its advertised address"
+            " no other server has relayed the stream"
         )
 
     def words_or(self, otherwise: str) -> str:

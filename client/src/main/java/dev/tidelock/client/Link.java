@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
  * arrives on its connection.
+ *
+ * <p>If the leader cannot be reached, another server relays the stream: see {@link Detour}.
  */
 final class Link {
     /** The session above the link. */
@@ -91,6 +93,7 @@ final class Link {
     private final Servers servers;
     private final Listener listener;
     private final Trouble trouble;
+    private final Detour detour;
     private final Map<String, Stream> attempts = new HashMap<>();
     /** Servers that were asked since the last round of the search. Redirects that run in a circle stop at them. */
     private final Set<String> asked = new HashSet<>();
@@ -124,6 +127,7 @@ final class Link {
                 .build();
         this.listener = listener;
         trouble = new Trouble(open.getPort());
+        detour = new Detour(servers);
     }
 
     void start() {
@@ -179,7 +183,10 @@ final class Link {
             if (other != stream) {
                 other.stayedQuiet();
             }
-            if (other.needsNewConnection()) {
+            if (other.isUnanswered()) {
+                missed(other.address);
+            }
+            if (other.needsNewConnection() || (other == stream && other.isUnanswered() && detour.tryRedial(copies))) {
                 other.broke("no answer");
             }
         }
@@ -248,6 +255,9 @@ final class Link {
      */
     private void askNext(boolean retries) {
         int round = rounds++;
+        if (detour.isNeeded()) {
+            ask(detour.gateway());
+        }
         if (copies.isEmpty()) {
             askOneOf(servers.healthiestFirst(), round);
             return;
@@ -271,6 +281,18 @@ final class Link {
             others.removeAll(copies);
             askOneOf(others, strays++);
         }
+    }
+
+    /** If that is the leader, the server that named it is asked again at once, now to relay. */
+    private void missed(String address) {
+        if (detour.missed(address)) {
+            askAgain(detour.gateway());
+        }
+    }
+
+    private void askAgain(String address) {
+        asked.remove(address);
+        ask(address);
     }
 
     /** One connection at a time. With thousands of clients, making them is most of a failover's work. */
@@ -306,6 +328,7 @@ final class Link {
         List.copyOf(attempts.values()).forEach(Stream::drop);
         asked.clear();
         trouble.searchEnded();
+        detour.searchEnded();
         lostLeader = "";
         searchTicks = 0;
         strays = 0;
@@ -363,8 +386,9 @@ final class Link {
             call = channel.newCall(PortsGrpc.getSessionMethod(), traffic.callOptions());
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
+            String unreachable = current != null && current.mayBeInTransfer() ? "" : detour.unreachableLeader(address);
             call.sendMessage(Request.newBuilder()
-                    .setOpen(open.toBuilder().setLostLeader(lostLeader))
+                    .setOpen(open.toBuilder().setLostLeader(lostLeader).setUnreachableLeader(unreachable))
                     .build());
         }
 
@@ -374,6 +398,10 @@ final class Link {
             stillTicks = arrivals == before ? stillTicks + 1 : 1;
             behindTransfer = quietTicks >= PING_TICKS && (behindTransfer || arrivals != before);
             quietTicks++;
+        }
+
+        boolean isUnanswered() {
+            return stillTicks >= DIAL_TICKS && (current == this ? !mayBeInTransfer() : !accepted);
         }
 
         boolean needsNewConnection() {
@@ -388,7 +416,8 @@ final class Link {
 
         /** Moving to the same server under another address would only start the transfer again. */
         boolean isBetterThan(Opened other) {
-            return mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
+            boolean endsRelay = !detour.relayedTo().isEmpty() && !other.getRelayed() && quietTicks < SUSPECT_TICKS;
+            return !endsRelay && mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
         }
 
         @Override
@@ -407,7 +436,9 @@ final class Link {
             }
             if (response.hasOpened() && current != this) {
                 if (current != null && current.isBetterThan(response.getOpened())) {
-                    current.aliases.add(address);
+                    if (!response.getOpened().getRelayed()) {
+                        current.aliases.add(address);
+                    }
                     cancel();
                     return;
                 }
@@ -421,8 +452,13 @@ final class Link {
                 for (Completed run : response.getCompletedList()) {
                     outcomes += run.getStepsCount();
                 }
-                if (response.getCompletedCount() + response.getNotCompletedCount() > 0) {
+                boolean answers = response.getCompletedCount() + response.getNotCompletedCount() > 0;
+                if (answers) {
                     trouble.operationAnswered();
+                }
+                // Any other response may have come in the middle of a large put.
+                if ((answers || !traffic.sendsLarge()) && detour.tryReturn()) {
+                    askAgain(detour.relayedTo());
                 }
                 listener.onResponse(response);
             }
@@ -474,6 +510,9 @@ final class Link {
             trouble.broke(address, cause);
             cancel();
             servers.broken(address, channel);
+            if (!accepted) {
+                missed(address);
+            }
         }
 
         void drop() {
@@ -511,7 +550,13 @@ final class Link {
                     .setCluster(opened.getCluster())
                     .setIsPutPort(opened.getIsPutPort())
                     .build();
+            Stream dialling = attempts.get(opened.getLeader());
+            if (dialling != null && opened.getRelayed()) {
+                // Its connection is kept, since it may only be slow to come about.
+                dialling.cancel();
+            }
             endSearch();
+            detour.opened(address, opened);
             noteCopies(address, opened.getFallbacksList());
             listener.onOpened(opened);
         }
@@ -527,6 +572,9 @@ final class Link {
             }
             noteCopies(redirect.getLeader(), redirect.getFallbacksList());
             trouble.redirected(address, redirect);
+            if (detour.redirected(address, redirect.getLeader())) {
+                missed(redirect.getLeader());
+            }
             if (redirect.getLeader().isEmpty()) {
                 if (!nextLeader.isEmpty()) {
                     ask(nextLeader);
@@ -543,12 +591,12 @@ final class Link {
         private void openAfter(long generation) {
             open = open.toBuilder().setFollows(generation).build();
             drop();
-            asked.remove(address);
-            ask(address);
+            askAgain(address);
         }
 
         private void rejected(TidelockException error) {
             drop();
+            lostLeader = lostLeader.equals(address) ? "" : lostLeader;
             trouble.rejected(address, String.valueOf(error.getMessage()));
             boolean renewable =
                     error.code() == Code.UNAUTHENTICATED && servers.options().tokenSupplier() != null;

@@ -51,6 +51,9 @@ final class Servers {
 
     private final Map<String, Long> troubledAtNanos = new HashMap<>();
 
+    /** Leaders whose latest stream was relayed, and when to dial each again. Other sessions need not wait to find that out. */
+    final Map<String, Long> relayedTo = new HashMap<>();
+
     Servers(ClusterOptions options, Loop loop) {
         this.options = options;
         this.loop = loop;
@@ -107,6 +110,10 @@ final class Servers {
 
     boolean hasChannel(String address) {
         return channels.containsKey(address);
+    }
+
+    boolean isConnected(String address) {
+        return hasChannel(address) && channel(address).getState(false) == ConnectivityState.READY;
     }
 
     boolean mayDial(String address, long nowNanos) {

@@ -39,7 +39,7 @@ final class Trouble {
             return wordsOr(latest);
         }
         return "redirected to the port's leader at " + leader + ", which cannot be reached (" + leaderCause
-                + "); a client must reach every server at its advertised address";
+                + "); no other server has relayed the stream";
     }
 
     String wordsOr(String otherwise) {

@@ -17,6 +17,7 @@ import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.shard.BacklogLimiter;
 import dev.tidelock.cluster.shard.Captures;
 import dev.tidelock.cluster.shard.ChunkScrubber;
@@ -55,7 +56,7 @@ final class RunningMember implements Member {
     private final Server self;
     private final Closer pieces;
     private final Transport transport;
-    private final Calls calls;
+    private final Calls services;
     private final Copies copies;
     private final Output output;
     private final Gauges gauges;
@@ -103,7 +104,9 @@ final class RunningMember implements Member {
                 config.timing().replication(),
                 new NearestWitnesses(self, view::get));
         pieces.register(replication::close);
-        calls = new Calls(transport);
+        services = new Calls(transport, Channels.SERVICES);
+        pieces.register(services::close);
+        Calls calls = new Calls(transport);
         pieces.register(calls::close);
 
         Leaders leaders = new Leaders(transport, view);
@@ -197,7 +200,7 @@ final class RunningMember implements Member {
 
     @Override
     public Service service(String name, Service.Handler handler) {
-        return calls.serve("application/" + name, handler);
+        return services.serve(name, handler);
     }
 
     @Override

@@ -20,6 +20,7 @@ import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
+import dev.tidelock.server.tunnel.Tunnels;
 import dev.tidelock.treo.Treo;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -94,6 +95,7 @@ final class Drill {
                         new Ports(mockUp, metrics),
                         new Relief(mockUp, metrics),
                         new Audience(),
+                        Tunnels.none(network),
                         admin,
                         metrics,
                         () -> false)) {

@@ -21,6 +21,7 @@ import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
+import dev.tidelock.server.tunnel.Tunnels;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -122,6 +123,7 @@ public final class TidelockServer implements AutoCloseable {
                             ports,
                             relief,
                             member.audience(),
+                            new Tunnels(network, handler -> member.service("tunnels", handler)),
                             admin,
                             metrics,
                             () -> health.get().ready())));

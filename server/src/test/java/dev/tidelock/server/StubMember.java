@@ -44,7 +44,8 @@ final class StubMember implements Member, Directory {
     volatile @Nullable StubMember believedLeader = this;
 
     private final Server self;
-    private final CompletableFuture<Service.Handler> handler = new CompletableFuture<>();
+    private final Map<String, Service.Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<String, StubMember> callers = new ConcurrentHashMap<>();
     private final CompletableFuture<TidelockServer> server = new CompletableFuture<>();
 
     private StubMember(ServerConfig config) {
@@ -104,9 +105,12 @@ final class StubMember implements Member, Directory {
 
     @Override
     public Service service(String name, Service.Handler answers) {
-        handler.complete(answers);
-        return (_, request, _) ->
-                Objects.requireNonNull(believedLeader).handler.join().handle(self.id(), request);
+        handlers.put(name, answers);
+        return (id, request, _) -> {
+            StubMember callee = Objects.requireNonNull(callers.getOrDefault(id, believedLeader));
+            callee.callers.put(self.id(), this);
+            return Objects.requireNonNull(callee.handlers.get(name)).handle(self.id(), request);
+        };
     }
 
     @Override

@@ -70,9 +70,8 @@ final class Errors {
             case FORBIDDEN, CONFLICT, TOO_MANY -> Failure.refused(message);
             case UNREACHABLE ->
                 Failure.unknown(
-                        message.contains("advertised address")
-                                ? message
-                                        + "\n  List the addresses that do reach them in --cluster, or change their --advertise."
+                        message.contains("relayed the stream")
+                                ? message + "\n  `status` shows whether the servers reach each other."
                                 : message
                                         + "\n  `tidelock up` starts a local cluster; --cluster or TIDELOCK_CLUSTER names"
                                         + " another. One with TLS needs TIDELOCK_CA.");

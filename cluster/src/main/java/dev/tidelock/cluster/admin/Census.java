@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class Census {
     private final Map<Integer, Map<String, CopyReport>> reports = new HashMap<>();
     private final Map<String, String> faults = new TreeMap<>();
     private final Map<String, Symptom> slowByPeers = new HashMap<>();
+    private final Set<String> congested = new HashSet<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
     private final List<Enrolment> members;
@@ -63,6 +65,7 @@ final class Census {
                     .forEach(copy -> reports.computeIfAbsent(copy.shard(), _ -> new HashMap<>())
                             .put(server, copy));
             slowByPeers.putAll(survey.slow());
+            congested.addAll(survey.congested());
             survey.fills().forEach(fills::add);
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             if (survey.fault() != null) {
@@ -214,7 +217,7 @@ final class Census {
                 server.machine(),
                 server.address(),
                 server.http(),
-                survey != null || slow != null,
+                survey != null || isHeardLate(server.id()),
                 state(enrolment),
                 slow == null ? null : slow.words(),
                 survey == null ? enrolment.version() : survey.release(),
@@ -227,6 +230,10 @@ final class Census {
             return whySlow(server) != null ? "slow" : "demoted";
         }
         return enrolment.state().name().toLowerCase(Locale.ROOT);
+    }
+
+    private boolean isHeardLate(String server) {
+        return congested.contains(server) || slowByPeers.containsKey(server);
     }
 
     private boolean mayLead(String server) {
@@ -253,8 +260,7 @@ final class Census {
         for (String server : shard.copies()) {
             CopyReport copy = copies.get(server);
             if (!surveys.containsKey(server)) {
-                needs.add("server " + server + ", which "
-                        + (whySlow(server) == null ? "does not answer" : "answers late"));
+                needs.add("server " + server + ", which " + (isHeardLate(server) ? "answers late" : "does not answer"));
             } else if (copy == null && faults.containsKey(server)) {
                 heldBack.add(server);
             } else if (copy == null && shard.isOnlyOn(server)) {

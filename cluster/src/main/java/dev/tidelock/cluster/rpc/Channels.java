@@ -12,5 +12,8 @@ public final class Channels {
 
     public static final int PROBES = 5;
 
+    /** Clients' requests and streams that another server passes on, so that no other call waits behind their values. */
+    public static final int SERVICES = 6;
+
     private Channels() {}
 }

@@ -88,6 +88,7 @@ public final class Queries {
      *
      * @param fault why it turns all clients away, in words that follow "which"
      * @param slow the slow ones among itself and its peers, with the reasons
+     * @param congested the peers that it hears, but late
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -96,6 +97,7 @@ public final class Queries {
             List<FullPort> fullPorts,
             @Nullable String fault,
             Map<String, Symptom> slow,
+            Set<String> congested,
             String release) {}
 
     /** A port that turns new clients away, and why. */
@@ -189,6 +191,7 @@ public final class Queries {
                     parts.stream().flatMap(Queries::fullPorts).toList(),
                     fault.get().orElse(null),
                     slowWatch.verdicts(),
+                    slowWatch.congestedPeers(),
                     Release.VERSION);
         });
     }

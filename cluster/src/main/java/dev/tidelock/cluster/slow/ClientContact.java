@@ -4,11 +4,20 @@ import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** When clients last reached this server, and which servers they say they cannot reach. The gRPC port tells it, on any thread. */
+/**
+ * When clients last reached this server, and which servers they say they cannot reach. The gRPC port tells it, on any thread.
+ *
+ * <p>Only a <i>direct</i> client's word counts: one that dialled this server's advertised address. Behind a load balancer
+ * or a forwarded port a client misses every server, and none is at fault.
+ */
 public final class ClientContact {
     /** A client that seeks its leader asks again within two seconds. */
     private static final Duration LONGEST_GAP = Duration.ofMillis(2500);
+
+    /** Older complaints may be those of a client that has left, which is then why its leader has no visit. */
+    private static final Duration FRESH = Duration.ofMillis(500);
 
     private static final int MAX_ADDRESSES = 256;
     private static final int MAX_ADDRESS_LENGTH = 300;
@@ -20,17 +29,29 @@ public final class ClientContact {
             .expireAfterWrite(LONGEST_GAP)
             .<String, Complaints>build()
             .asMap();
+    private final AtomicInteger directStreams = new AtomicInteger();
+
+    private volatile long directUntilNanos = System.nanoTime();
     private volatile boolean visited;
     private long visitedNanos = System.nanoTime();
 
-    /** Bytes have arrived from a client. */
+    /** Bytes have arrived from any client. */
     public void noteVisit() {
         if (!visited) {
             visited = true;
         }
     }
 
-    /** A client has had no answer at that HOST:PORT. */
+    /** Counts a direct client's stream, until the result is run once. */
+    public Runnable addDirectStream() {
+        directStreams.incrementAndGet();
+        return () -> {
+            directUntilNanos = System.nanoTime() + Samples.RECENT.toNanos();
+            directStreams.decrementAndGet();
+        };
+    }
+
+    /** A direct client has had no answer at that HOST:PORT, or sends a request there by a relay. */
     public void noteMissed(String address) {
         if (!address.isEmpty() && address.length() <= MAX_ADDRESS_LENGTH) {
             long now = System.nanoTime();
@@ -47,8 +68,14 @@ public final class ClientContact {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - visitedNanos);
     }
 
+    /** See {@link Report#missedMillis}. */
     long missedMillis(String address) {
+        if (directStreams.get() == 0 && System.nanoTime() - directUntilNanos >= 0) {
+            return Samples.NONE;
+        }
         Complaints run = complaints.get(address);
-        return run == null ? 0 : TimeUnit.NANOSECONDS.toMillis(run.lastNanos() - run.firstNanos());
+        return run == null || System.nanoTime() - run.lastNanos() > FRESH.toNanos()
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(run.lastNanos() - run.firstNanos());
     }
 }

@@ -25,7 +25,7 @@ final class Judge {
     private static final long OVERLOADED_MILLIS = 100;
 
     /** A single pause stays in the figures for a second. */
-    private static final long LASTING_MILLIS = 2500;
+    private static final long LASTING_MILLIS = 2000;
 
     /** After so long without a review the server has been paused, and what it saw before has not lasted. */
     private static final long PAUSE_MILLIS = 1500;
@@ -136,9 +136,15 @@ final class Judge {
         }
     }
 
+    /** If clients do not reach most of its peers either, the fault is on their side. They are then relayed. */
     private static Optional<Symptom> unreached(Own own, List<Report> peers, long leadingMillis) {
         return leadingMillis >= UNREACHED_MILLIS
                         && own.unvisitedMillis() >= UNREACHED_MILLIS
+                        && areMost(
+                                peers.stream()
+                                        .filter(peer -> peer.missedMillis() != Samples.NONE)
+                                        .toList(),
+                                peers)
                         && peers.stream().anyMatch(peer -> peer.missedMillis() >= UNREACHED_MILLIS)
                 ? Optional.of(new Symptom(Cause.CLIENTS, own.unvisitedMillis(), 0))
                 : Optional.empty();

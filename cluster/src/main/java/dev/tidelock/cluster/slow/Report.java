@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param cores the processor time that the sender uses
  * @param delayMillis from the sender to the receiver
  * @param othersDelayMillis from the sender to its other peers, in their recent bad moments
- * @param missedMillis for how long clients have kept telling the sender that the receiver does not answer
+ * @param missedMillis for how long clients have kept telling the sender that the receiver does not answer. It
+ *     has none unless clients reach the sender at its advertised address.
  */
 record Report(
         Standing standing,

@@ -86,10 +86,11 @@ public final class SlowWatch {
         return verdicts;
     }
 
-    /** The peers to which a handover would come too late. */
+    /** The peers that are still heard, but only after a long queue. */
     public Set<String> congestedPeers() {
         return peers.stream()
-                .filter(peer -> peer.delayMillis() >= CONGESTED_MILLIS)
+                .filter(peer ->
+                        peer.delayMillis() >= CONGESTED_MILLIS && peer.report().isPresent())
                 .map(peer -> peer.server.id())
                 .collect(Collectors.toSet());
     }

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.slow.Symptom;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CensusTest {
@@ -34,7 +35,7 @@ class CensusTest {
     @Test
     void onlyAnOperatorChoosesBetweenHistories() {
         var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null);
-        var survey = new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), "0.3.0");
+        var survey = new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0");
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -55,7 +56,8 @@ class CensusTest {
     @Test
     void peersSpeakForASlowServerThatAnswersLate() {
         var why = new Symptom(Symptom.Cause.LINKS, 1200, 3);
-        var survey = new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of("s1", why, "s2", why), "0.3.0");
+        var survey = new Queries.Survey(
+                List.of(), List.of(), List.of(), null, Map.of("s1", why, "s2", why), Set.of(), "0.3.0");
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey, "s1", survey(false, OLD, 100)));
@@ -66,7 +68,7 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), "0.3.0");
+        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0");
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -79,6 +81,6 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null);
-        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), "0.3.0");
+        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0");
     }
 }

@@ -66,6 +66,9 @@ class JudgeTest {
     void complaintsCountOnlyAgainstALeaderThatNoClientReaches() {
         assertThat(after(60, WELL, MISSING, MISSING)).isNull();
         assertThat(after(60, UNVISITED, CONTENT, CONTENT)).isNull();
+        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SOUND, null, 2, 0.3, 1, 1, Samples.NONE)))
+                .as("clients reach only one server")
+                .isNull();
         assertThat(after(60, new Own(2, 0, 0.3, 1_000_000, false, true), MISSING, MISSING))
                 .isNull();
         assertThat(after(1, UNVISITED, MISSING, CONTENT))

@@ -97,21 +97,16 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
         context.fireChannelRead(accepted);
     }
 
-    /** Room for the large responses of the call that is starting on this thread. */
-    AnswerClaim claim(ServerCall<?, ?> call) {
+    /** For the call that is starting on this thread. */
+    Carrier carrier(ServerCall<?, ?> call) {
         CallWatch watch = CallWatch.current();
         Client client = clientOf(call);
-        return new AnswerClaim(
+        var room = new AnswerClaim(
                 plan.answers,
                 client == null ? new Outlet() : client.outlet(),
                 watch.seat()::isWindowShut,
                 () -> shed(watch));
-    }
-
-    /** A queue for the responses of the call that is starting on this thread. */
-    Unsent queue() {
-        CallWatch watch = CallWatch.current();
-        return new Unsent(plan.answers, () -> shed(watch));
+        return new Carrier(new Unsent(plan.answers, () -> shed(watch)), room, watch::onSlowUpload, watch::ending);
     }
 
     private @Nullable Client clientOf(ServerCall<?, ?> call) {

@@ -1,22 +1,29 @@
 package dev.tidelock.server.grpc;
 
 import dev.tidelock.client.proto.AdminGrpc;
+import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.client.proto.Request;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
+import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
 import dev.tidelock.server.security.Token;
+import dev.tidelock.server.tunnel.Tunnels;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.GrpcSslContexts;
@@ -38,6 +45,10 @@ public final class GrpcServer implements Closeable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    static final MethodDescriptor<Request, PortResponse> SESSION = PortsGrpc.getSessionMethod().toBuilder(
+                    new RequestMarshaller(), new ResponseMarshaller())
+            .build();
+
     // A fixed window bounds what a paused stream holds, and saves the pings by which gRPC would tune it.
     private static final int WINDOW_BYTES = 2 << 20;
     private static final int STREAMS_PER_CONNECTION = 16_384;
@@ -55,6 +66,16 @@ public final class GrpcServer implements Closeable {
                 && (cause.error() == Http2Error.STREAM_CLOSED || cause.error() == Http2Error.ENHANCE_YOUR_CALM)));
     }
 
+    /** Starts a client's stream, whether it came by gRPC or through another server. */
+    @FunctionalInterface
+    private interface Streams {
+        PortStream start(
+                ServerCall<Request, PortResponse> call,
+                Carrier carrier,
+                @Nullable String authorization,
+                Runnable requireSeat);
+    }
+
     private final Server server;
 
     private GrpcServer(Server server) {
@@ -69,35 +90,47 @@ public final class GrpcServer implements Closeable {
             Ports ports,
             Relief relief,
             Audience audience,
+            Tunnels tunnels,
             AdminApi admin,
             Metrics metrics,
             BooleanSupplier ready)
             throws IOException {
-        var session = PortsGrpc.getSessionMethod();
         MemoryPlan plan = MemoryPlan.OF_PROCESS;
         var buffers = new CallBuffers(plan, metrics);
         var roundTrips = new RoundTrips(audience);
+        Streams streams = (call, carrier, authorization, requireSeat) -> {
+            var stream = new PortStream(
+                    call,
+                    ports,
+                    relief,
+                    metrics,
+                    new WaitingPuts(plan.requests),
+                    carrier,
+                    leader -> tunnels.open(
+                            leader.id(),
+                            ByteString.copyFromUtf8(Strings.nullToEmpty(authorization)),
+                            network.current()),
+                    network,
+                    roundTrips,
+                    audience.contact());
+            stream.start(() -> {
+                requireSeat.run();
+                return gatekeeper.admit(authorization);
+            });
+            return stream;
+        };
+        tunnels.onAccept((tunnel, authorization) -> {
+            var call = new RelayedCall(tunnel, network.current(), plan);
+            call.start(streams.start(call, call.carrier(), authorization.toStringUtf8(), call::requireSeat));
+        });
         var portsService = ServerServiceDefinition.builder(PortsGrpc.SERVICE_NAME)
                 .addMethod(
-                        session.toBuilder(new RequestMarshaller(), new ResponseMarshaller())
-                                .build(),
-                        (call, headers) -> {
-                            var stream = new PortStream(
-                                    call,
-                                    ports,
-                                    relief,
-                                    metrics,
-                                    new WaitingPuts(plan.requests),
-                                    buffers,
-                                    network,
-                                    roundTrips,
-                                    audience.contact());
-                            stream.start(() -> {
-                                CallWatch.current().seat().require();
-                                return gatekeeper.admit(headers.get(AUTHORIZATION));
-                            });
-                            return stream;
-                        })
+                        SESSION,
+                        (call, headers) -> streams.start(
+                                call,
+                                buffers.carrier(call),
+                                headers.get(AUTHORIZATION),
+                                CallWatch.current().seat()::require))
                 .build();
 
         var adminService = new AdminService(admin, gatekeeper, network);

@@ -4,6 +4,7 @@ import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.slow.ClientContact;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
@@ -21,14 +22,18 @@ import dev.tidelock.server.relief.FeedSession;
 import dev.tidelock.server.relief.ReaderRelief;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.tunnel.Tunnel;
 import io.grpc.ServerCall;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code Ports.Session} stream: it opens a session or a feed, and passes requests and responses on. Everything here runs on its connection's thread.
+ * One {@code Ports.Session} stream: it opens a session, a feed or a {@link Relay}, and passes requests and responses on. Everything here runs on its connection's thread.
  */
 final class PortStream extends ServerCall.Listener<Request> {
     private final ServerCall<Request, PortResponse> call;
@@ -39,16 +44,18 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final ClientContact contact;
     private final EventExecutor thread;
     private final Liveness liveness;
-    private final CallWatch watch = CallWatch.current();
+    private final Carrier carrier;
+    private final Function<Server, Tunnel> tunnels;
     private final ResponseWriter writer;
     private final Backpressure backpressure;
+    private final List<Runnable> atEnd = new ArrayList<>(2);
 
     private @Nullable Pass pass;
     private @Nullable PortClient client;
     private @Nullable ShardSession session;
     private @Nullable ReaderRelief readerRelief;
     private @Nullable FeedSession feed;
-    private Runnable leaveAudience = () -> {};
+    private @Nullable Relay relay;
     private boolean reconnects;
     private boolean checkedIn;
     private boolean ending;
@@ -59,26 +66,29 @@ final class PortStream extends ServerCall.Listener<Request> {
             Relief relief,
             Metrics metrics,
             WaitingPuts waitingPuts,
-            CallBuffers buffers,
+            Carrier carrier,
+            Function<Server, Tunnel> tunnels,
             Network network,
             RoundTrips roundTrips,
             ClientContact contact) {
         this.contact = contact;
         this.roundTrips = roundTrips;
         this.call = call;
+        this.carrier = carrier;
+        this.tunnels = tunnels;
         this.ports = ports;
         this.relief = relief;
         this.metrics = metrics;
         thread = network.current();
         liveness = network.liveness();
-        writer = new ResponseWriter(call, buffers, relief, thread, this::onReady);
+        writer = new ResponseWriter(call, carrier, relief, thread, this::onReady);
         backpressure = new Backpressure(call, writer, waitingPuts, metrics, thread, this::onReady);
     }
 
     void start(Supplier<Pass> admission) {
         metrics.streamOpened();
         writer.start();
-        watch.onSlowUpload(() -> thread.execute(backpressure::sendHeartbeat));
+        carrier.onSlowUpload().accept(() -> thread.execute(backpressure::sendHeartbeat));
         try {
             pass = admission.get();
             call.request(1);
@@ -108,6 +118,9 @@ final class PortStream extends ServerCall.Listener<Request> {
                     Handshake.checkFirstRequest(client.open(), request);
                 }
                 serve(session, backpressure.check(request, client));
+            } else if (relay != null) {
+                noteMissed(relay.leader.address());
+                relay.forward(request);
             }
         } catch (ApiException e) {
             fail(e);
@@ -146,7 +159,10 @@ final class PortStream extends ServerCall.Listener<Request> {
         client = admitted;
         writer.chargeTo(admitted.connector());
         reconnects = request.getOpen().getReconnects();
-        contact.noteMissed(request.getOpen().getLostLeader());
+        if (isDirect()) {
+            atEnd.add(contact.addDirectStream());
+        }
+        noteMissed(request.getOpen().getLostLeader());
         var first = new Batch(request, admitted);
         backpressure.startHeartbeat();
         var _ = ports.locate(admitted)
@@ -155,13 +171,40 @@ final class PortStream extends ServerCall.Listener<Request> {
                             backpressure.stopHeartbeat();
                             if (thrown != null) {
                                 fail(thrown);
-                            } else {
+                            } else if (!startRelay(route.shard(), request)) {
                                 var _ = ports.awaitLeader(
                                                 route.shard(), request.getOpen().getLostLeader())
                                         .thenRunAsync(() -> attach(admitted, route, first), thread);
                             }
                         },
                         thread);
+    }
+
+    /** Whether the client dialled this server's advertised address. */
+    private boolean isDirect() {
+        return ports.self().address().equalsIgnoreCase(call.getAuthority());
+    }
+
+    /** Servers may all advertise one load balancer's address. */
+    private void noteMissed(String address) {
+        if (isDirect() && !address.equals(ports.self().address())) {
+            contact.noteMissed(address);
+        }
+    }
+
+    /** Returns false unless another server leads, and the client cannot reach that one. */
+    private boolean startRelay(int shard, Request first) {
+        Server leader = ending ? null : ports.leader(shard);
+        if (leader == null
+                || leader.equals(ports.self())
+                || !Relay.isWanted(first.getOpen(), call.getAuthority(), leader)) {
+            return false;
+        }
+        metrics.relayed();
+        var side = new Relay.Client(() -> writer.isDrained() && call.isReady(), this::send, () -> call.request(1));
+        relay = new Relay(ports, shard, leader, tunnels.apply(leader), thread, side);
+        relay.start(first);
+        return true;
     }
 
     private void attach(PortClient admitted, Route route, Batch first) {
@@ -178,7 +221,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                     .setRedirect(ports.redirect(route.shard()))
                     .build());
         } else {
-            leaveAudience = roundTrips.join(call, admitted.connector(), route.shard());
+            atEnd.add(roundTrips.join(call, admitted.connector(), route.shard()));
             session.reportSuccessors();
             backpressure.watch(session);
             serve(session, backpressure.isSwamped() ? backpressure.check(first.request(), admitted) : first);
@@ -240,6 +283,8 @@ final class PortStream extends ServerCall.Listener<Request> {
             writer.close();
         } else if (feed != null) {
             feed.onDrained();
+        } else if (relay != null) {
+            relay.pump();
         } else {
             backpressure.onDrained();
         }
@@ -261,7 +306,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     public void onComplete() {
         writer.discard();
         endSession(
-                switch (watch.ending()) {
+                switch (carrier.ending().get()) {
                     case CANCELLED -> !reconnects;
                     case DISCONNECTED -> true;
                     case OTHERWISE -> false;
@@ -271,13 +316,17 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     private void endSession(boolean closedByClient) {
         ending = true;
-        leaveAudience.run();
+        atEnd.forEach(Runnable::run);
+        atEnd.clear();
         backpressure.end();
         if (feed != null) {
             feed.close();
         }
         if (readerRelief != null) {
             readerRelief.close();
+        }
+        if (relay != null) {
+            relay.close(closedByClient && liveness.isLive());
         }
         if (session == null) {
             return;

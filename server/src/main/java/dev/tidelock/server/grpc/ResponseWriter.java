@@ -31,7 +31,7 @@ final class ResponseWriter {
     /** @param onRoom is run when a {@link #write} that lacked room is worth another try */
     ResponseWriter(
             ServerCall<Request, PortResponse> call,
-            CallBuffers buffers,
+            Carrier carrier,
             Relief relief,
             EventExecutor thread,
             Runnable onRoom) {
@@ -39,8 +39,8 @@ final class ResponseWriter {
         this.relief = relief;
         this.thread = thread;
         this.onRoom = onRoom;
-        unsent = buffers.queue();
-        room = buffers.claim(call);
+        unsent = carrier.unsent();
+        room = carrier.room();
     }
 
     void start() {

@@ -27,6 +27,8 @@ public final class Metrics {
     private final Counter operations = counter("operations", "Answers given as a leader.", "operation", "outcome");
     private final Counter httpResponses = counter("http_responses", "HTTP responses sent.", "status");
     private final Counter redirects = counter("redirects", "Streams that were sent to another server.");
+    private final Counter relays =
+            counter("relays", "Streams that were passed on to a leader which their client cannot reach.");
     private final Counter pauses = counter("stream_pauses", "Times that a stream was left unread.", "cause");
     private final Counter shed = counter("streams_shed", "Stalled gRPC streams that were ended to free their buffers.");
     private final Counter feedLapses = counter("feed_lapses", "Times that a follower fell behind in feeding a reader.");
@@ -80,6 +82,10 @@ public final class Metrics {
 
     public void redirected() {
         redirects.inc();
+    }
+
+    public void relayed() {
+        relays.inc();
     }
 
     public void pausedForShard() {

@@ -174,8 +174,7 @@ public final class Ports {
     }
 
     /** The server believed to lead the shard, which is this one only if it does. */
-    @Nullable
-    Server leader(int shard) {
+    public @Nullable Server leader(int shard) {
         Server self = member.self();
         if (member.leadership(shard) != null) {
             return self;
@@ -192,7 +191,7 @@ public final class Ports {
      * Runs the action once another server leads the shard. A paused leader neither answers nor closes its connection, so
      * nothing else would move the requests that wait there. The result withdraws the action.
      */
-    Runnable onSuccessor(int shard, Server leader, Runnable action) {
+    public Runnable onSuccessor(int shard, Server leader, Runnable action) {
         return leaderWatch.onLeader(shard, leader.id(), action);
     }
 
@@ -212,6 +211,10 @@ public final class Ports {
                 .sorted(Comparator.comparing(Server::id))
                 .map(Server::address)
                 .toList();
+    }
+
+    public Server self() {
+        return member.self();
     }
 
     String clusterId() {

@@ -66,6 +66,7 @@ public final class ShardSession {
                 ports.metrics().of(route.operation()),
                 Opened.newBuilder()
                         .setCluster(ports.clusterId())
+                        .setLeader(ports.self().address())
                         .addAllFallbacks(ports.fallbacks(shard))
                         .build(),
                 Handshake.mask(client.open(), ports.clusterId()),

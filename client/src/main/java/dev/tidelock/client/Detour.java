@@ -1,0 +1,134 @@
+package dev.tidelock.client;
+
+import dev.tidelock.client.proto.Opened;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a {@link Link} asks a server to relay its stream, and when it goes back to the leader. Owned by the
+ * connection's loop.
+ *
+ * <p>It asks once a leader that a redirect named has failed to answer, or if the last stream was not direct. So an ordinary failover relays nothing.
+ */
+final class Detour {
+    private static final String ANY_LEADER = "*";
+
+    /** Often enough that a leader which this client could reach never seems hidden from clients. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Seldom, or a way that is merely slow would never carry anything. */
+    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Servers servers;
+
+    /** The latest address that answered. */
+    private String gateway = "";
+
+    /** The leader that a redirect of this search has named. */
+    private String named = "";
+
+    private String unreachable = "";
+
+    /** Whether the latest stream opened at another address than its leader's own. */
+    private boolean indirect;
+
+    private String relayedTo = "";
+    private long returnAtNanos;
+    private long redialAtNanos = System.nanoTime();
+
+    Detour(Servers servers) {
+        this.servers = servers;
+    }
+
+    /** The leader of the latest stream, if that was relayed; otherwise empty. */
+    String relayedTo() {
+        return relayedTo;
+    }
+
+    /** For an opening there. Behind a load balancer, a search that first tried the leader would take seconds. */
+    String unreachableLeader(String address) {
+        return indirect && address.equals(gateway()) ? ANY_LEADER : unreachable;
+    }
+
+    /** Whether a search should ask the {@link #gateway} too, since the copies' own addresses may lead nowhere. */
+    boolean isNeeded() {
+        return indirect || !unreachable.isEmpty();
+    }
+
+    /**
+     * Whether to give up a silent connection early. If no copy is in reach but by the gateway, only a new connection
+     * there can lead to another server.
+     */
+    boolean tryRedial(List<String> copies) {
+        long now = System.nanoTime();
+        if (!indirect
+                || now - redialAtNanos < 0
+                || copies.stream().anyMatch(copy -> !copy.equals(gateway) && servers.isConnected(copy))) {
+            return false;
+        }
+        redialAtNanos = now + REDIAL_NANOS;
+        return true;
+    }
+
+    String gateway() {
+        return servers.isTroubled(gateway)
+                ? servers.options().addresses().stream()
+                        .filter(given -> !servers.isTroubled(given))
+                        .findFirst()
+                        .orElse(gateway)
+                : gateway;
+    }
+
+    /** Returns whether that leader is already known not to answer. */
+    boolean redirected(String address, String leader) {
+        gateway = address;
+        named = leader;
+        unreachable = unreachable.equals(leader) ? unreachable : "";
+        return !leader.isEmpty()
+                && (servers.relayedTo.containsKey(leader) || !servers.mayDial(leader, System.nanoTime()));
+    }
+
+    /** That address does not answer. Returns whether that is a new reason to ask for a relay. */
+    boolean missed(String address) {
+        if (!address.equals(named) || address.equals(unreachable)) {
+            return false;
+        }
+        unreachable = address;
+        return true;
+    }
+
+    void searchEnded() {
+        named = "";
+        unreachable = "";
+    }
+
+    void opened(String address, Opened opened) {
+        gateway = address;
+        String leader = opened.getLeader();
+        indirect = !leader.isEmpty() && !leader.equals(address);
+        relayedTo = opened.getRelayed() ? leader : "";
+        returnAtNanos = System.nanoTime();
+        if (opened.getRelayed()) {
+            servers.relayedTo.putIfAbsent(leader, returnAtNanos);
+        } else {
+            servers.relayedTo.remove(address);
+        }
+    }
+
+    /** For each response. It keeps dialling a relayed stream's leader, and returns whether to ask that one itself now. */
+    boolean tryReturn() {
+        if (relayedTo.isEmpty()) {
+            return false;
+        }
+        long now = System.nanoTime();
+        if (servers.isConnected(relayedTo) && now - returnAtNanos >= 0) {
+            returnAtNanos = now + RETRY_NANOS;
+            return true;
+        }
+        if (now - servers.relayedTo.getOrDefault(relayedTo, now) >= 0) {
+            servers.relayedTo.put(relayedTo, now + RETRY_NANOS);
+            servers.connectAhead(relayedTo);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,14 @@
+package dev.tidelock.server.grpc;
+
+import dev.tidelock.server.api.AnswerClaim;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * What a {@link PortStream} needs of the way by which its client came, beyond the call itself. That is a gRPC
+ * connection, or another server's {@link Relay}.
+ *
+ * @param room for its large responses
+ * @param onSlowUpload see {@link CallWatch#onSlowUpload}
+ */
+record Carrier(Unsent unsent, AnswerClaim room, Consumer<Runnable> onSlowUpload, Supplier<CallWatch.Ending> ending) {}
