@@ -10,7 +10,9 @@
 
 **Cost.** None.
 
-**What is left.** A connector that is placed on the shard before the server's first report of its disk, a second or two after it joins, still waits for that disk.
-That is a known issue, which `UnfitDiskTest.evenIfAConnectorIsPlacedOnItBeforeTheDiskFails` shows. Forming such a shard by force was set aside: a new leader of the catalog cannot tell that it has never run.
+**The rest.** A connector that was placed on the shard before the server's first report of its disk still waited for that disk. Forming such a shard by force had been set aside, since a new leader
+of the catalog cannot tell that it has never run. But the catalog can: a connector that is still being installed for the first time has served nobody. So `Repairs` now forms a shard that only such
+connectors use, as soon as the server says that it is unfit. Making deploys wait for a shard's first leader was rejected, since a shard for `durability: site` is made by its deploy.
+A change of a running connector that picks such a shard is not covered by this.
 
-**Test.** `UnfitDiskTest.aShardFormsWithoutAServerThatJoinsWithAFullDisk`.
+**Test.** `UnfitDiskTest.aShardFormsWithoutAServerThatJoinsWithAFullDisk` and `evenIfAConnectorIsPlacedOnItBeforeTheDiskFails`.
