@@ -2,9 +2,12 @@ import type { Servers } from "./servers.js";
 import type { Opened } from "./wire.js";
 
 const ANY_LEADER = "*";
-/** Often enough that a leader which this client could reach never seems hidden from clients. */
+/** The first dials of the leader are this close, so that one which this client could reach never seems hidden. */
 const RETRY_MS = 1_000;
-/** Seldom, or a way that is merely slow would never carry anything. */
+/**
+ * The least between two early redials, or a way that is merely slow would carry nothing.
+ * Also the most between two dials of the leader.
+ */
 const REDIAL_MS = 30_000;
 
 /**
@@ -24,6 +27,7 @@ export class Detour {
   #unreachable = "";
   /** Whether the latest stream opened at another address than its leader's own. */
   #indirect = false;
+  #openedAtMs = 0;
   #returnAtMs = 0;
   #redialAtMs = 0;
 
@@ -57,12 +61,13 @@ export class Detour {
     return candidates.find((address) => !this.#servers.isTroubled(address)) ?? this.#gateway;
   }
 
-  /** Returns whether that leader is already known not to answer. */
+  /** Returns whether that leader is not worth waiting for. */
   redirected(address: string, leader: string): boolean {
     this.#gateway = address;
     this.#named = leader;
     if (this.#unreachable !== leader) this.#unreachable = "";
-    return this.#servers.relayedTo.has(leader) || !this.#servers.mayDial(leader);
+    const unproven = this.#indirect && !this.#servers.isConnected(leader);
+    return unproven || this.#servers.relayedTo.has(leader) || !this.#servers.mayDial(leader);
   }
 
   /** That address does not answer. Returns whether that is a new reason to ask for a relay. */
@@ -83,7 +88,9 @@ export class Detour {
     this.#indirect = leader !== address;
     this.relayedTo = opened.relayed ? leader : "";
     if (opened.relayed) {
-      this.#servers.relayedTo.set(leader, this.#servers.relayedTo.get(leader) ?? 0);
+      this.#openedAtMs = performance.now();
+      const dueMs = this.#servers.relayedTo.get(leader) ?? 0;
+      this.#servers.relayedTo.set(leader, Math.min(dueMs, this.#openedAtMs + RETRY_MS));
     } else {
       this.#servers.relayedTo.delete(address);
     }
@@ -98,7 +105,8 @@ export class Detour {
       return true;
     }
     if (now >= (this.#servers.relayedTo.get(this.relayedTo) ?? 0)) {
-      this.#servers.relayedTo.set(this.relayedTo, now + RETRY_MS);
+      const gapMs = Math.min(Math.max(now - this.#openedAtMs, RETRY_MS), REDIAL_MS);
+      this.#servers.relayedTo.set(this.relayedTo, now + gapMs);
       this.#servers.connectAhead(this.relayedTo);
     }
     return false;

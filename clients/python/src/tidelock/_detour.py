@@ -10,9 +10,10 @@ from tidelock import _ports_pb2 as wire
 from tidelock._servers import Servers
 
 _ANY_LEADER = "*"
-# Often enough that a leader which this client could reach never seems hidden from clients.
+# The first dials of the leader are this close, so that one which this client could reach never seems hidden.
 _RETRY_SECONDS = 1
-# Seldom, or a way that is merely slow would never carry anything.
+# The least between two early redials, or a way that is merely slow would carry nothing.
+# Also the most between two dials of the leader.
 _REDIAL_SECONDS = 30
 
 
@@ -28,7 +29,7 @@ class Detour:
         self._unreachable = ""
         # Whether the latest stream opened at another address than its leader's own.
         self._indirect = False
-        self._return_at = self._redial_at = 0.0
+        self._opened_at = self._return_at = self._redial_at = 0.0
 
     def unreachable_leader(self, address: str) -> str:
         """For an opening there. Behind a load balancer, a search that first tried the leader would take seconds."""
@@ -52,11 +53,12 @@ class Detour:
         return next((address for address in candidates if not self._servers.is_troubled(address)), self._gateway)
 
     def redirected(self, address: str, leader: str) -> bool:
-        """Returns whether that leader is already known not to answer."""
+        """Returns whether that leader is not worth waiting for."""
         self._gateway, self._named = address, leader
         if self._unreachable != leader:
             self._unreachable = ""
-        return leader in self._servers.relayed_to or not self._servers.may_dial(leader)
+        unproven = self._indirect and not self._servers.is_connected(leader)
+        return unproven or leader in self._servers.relayed_to or not self._servers.may_dial(leader)
 
     def missed(self, address: str) -> bool:
         """That address does not answer. Returns whether that is a new reason to ask for a relay."""
@@ -73,7 +75,9 @@ class Detour:
         self._indirect = opened.leader not in ("", address)
         self.relayed_to = opened.leader if opened.relayed else ""
         if opened.relayed:
-            self._servers.relayed_to.setdefault(opened.leader, 0)
+            self._opened_at = time.monotonic()
+            due = self._servers.relayed_to.get(opened.leader, 0)
+            self._servers.relayed_to[opened.leader] = min(due, self._opened_at + _RETRY_SECONDS)
         else:
             self._servers.relayed_to.pop(address, None)
 
@@ -86,6 +90,7 @@ class Detour:
             self._return_at = now + _RETRY_SECONDS
             return True
         if now >= self._servers.relayed_to.get(self.relayed_to, 0):
-            self._servers.relayed_to[self.relayed_to] = now + _RETRY_SECONDS
+            gap = min(max(now - self._opened_at, _RETRY_SECONDS), _REDIAL_SECONDS)
+            self._servers.relayed_to[self.relayed_to] = now + gap
             self._servers.connect_ahead(self.relayed_to)
         return False

@@ -1,5 +1,6 @@
 package dev.tidelock.client;
 
+import com.google.common.primitives.Longs;
 import dev.tidelock.client.proto.Opened;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +14,10 @@ import java.util.concurrent.TimeUnit;
 final class Detour {
     private static final String ANY_LEADER = "*";
 
-    /** Often enough that a leader which this client could reach never seems hidden from clients. */
+    /** The first dials of the leader are this close, so that one which this client could reach never seems hidden from clients. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Seldom, or a way that is merely slow would never carry anything. */
+    /** The least between two early redials, or a way that is merely slow would carry nothing. Also the most between two dials of the leader. */
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Servers servers;
@@ -33,6 +34,7 @@ final class Detour {
     private boolean indirect;
 
     private String relayedTo = "";
+    private long openedNanos;
     private long returnAtNanos;
     private long redialAtNanos = System.nanoTime();
 
@@ -79,13 +81,15 @@ final class Detour {
                 : gateway;
     }
 
-    /** Returns whether that leader is already known not to answer. */
+    /** Returns whether that leader is not worth waiting for. */
     boolean redirected(String address, String leader) {
         gateway = address;
         named = leader;
         unreachable = unreachable.equals(leader) ? unreachable : "";
         return !leader.isEmpty()
-                && (servers.relayedTo.containsKey(leader) || !servers.mayDial(leader, System.nanoTime()));
+                && ((indirect && !servers.isConnected(leader))
+                        || servers.relayedTo.containsKey(leader)
+                        || !servers.mayDial(leader, System.nanoTime()));
     }
 
     /** That address does not answer. Returns whether that is a new reason to ask for a relay. */
@@ -107,9 +111,10 @@ final class Detour {
         String leader = opened.getLeader();
         indirect = !leader.isEmpty() && !leader.equals(address);
         relayedTo = opened.getRelayed() ? leader : "";
-        returnAtNanos = System.nanoTime();
+        openedNanos = System.nanoTime();
+        returnAtNanos = openedNanos;
         if (opened.getRelayed()) {
-            servers.relayedTo.putIfAbsent(leader, returnAtNanos);
+            servers.relayedTo.merge(leader, openedNanos, (due, now) -> Math.min(due, now + RETRY_NANOS));
         } else {
             servers.relayedTo.remove(address);
         }
@@ -126,7 +131,8 @@ final class Detour {
             return true;
         }
         if (now - servers.relayedTo.getOrDefault(relayedTo, now) >= 0) {
-            servers.relayedTo.put(relayedTo, now + RETRY_NANOS);
+            servers.relayedTo.put(
+                    relayedTo, now + Longs.constrainToRange(now - openedNanos, RETRY_NANOS, REDIAL_NANOS));
             servers.connectAhead(relayedTo);
         }
         return false;

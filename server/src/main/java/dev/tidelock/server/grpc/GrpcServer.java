@@ -1,8 +1,8 @@
 package dev.tidelock.server.grpc;
 
-import dev.tidelock.client.proto.AdminGrpc;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.cluster.load.Audience;

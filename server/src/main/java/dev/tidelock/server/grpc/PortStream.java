@@ -208,7 +208,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void attach(PortClient admitted, Route route, Batch first) {
-        if (ending) {
+        if (ending || startRelay(route.shard(), first.request())) {
             return;
         }
         Open open = first.request().getOpen();
