@@ -9,7 +9,6 @@ import asyncio
 import itertools
 import json
 import socket
-import time
 from contextlib import ExitStack
 
 from cluster import Verdict, options, require, run, say, until

@@ -136,7 +136,8 @@ public final class SlowWatch {
         judge.review(own, reports, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         publish(judge.verdict());
         peers.forEach(peer -> peer.tell(reportFor(peer, own)));
-        if (verdict != null && !led.isEmpty()) {
+        Symptom why = verdict;
+        if (why != null && why.cause() == Symptom.Cause.LINKS && !led.isEmpty()) {
             dropQueuesIfAllCongested();
         }
     }
@@ -144,7 +145,7 @@ public final class SlowWatch {
     /** Followers would go on hearing a leader's old messages, and its resignation only after them. */
     private void dropQueuesIfAllCongested() {
         Set<String> congested = congestedPeers();
-        if (congested.size() == peers.size() && verdict instanceof Symptom why && why.cause() == Symptom.Cause.LINKS) {
+        if (congested.size() == peers.size()) {
             congested.forEach(peer -> transport.disconnect(peer, "its queue would hold up a handover"));
         }
     }
