@@ -8,18 +8,21 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
-from tidelock._errands import ERRANDS
+from tidelock._errands import ERRANDS, Batch
 from tidelock._errors import TidelockError
 from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
+from tidelock._session import Session
 from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
-from tidelock._window import Call, Promise
+from tidelock._window import NEVER, Call, Promise
 from tidelock._worker import WorkerTasks, check_arguments, close_all
 
 _Self = TypeVar("_Self", bound="_Blocking")
 _Opened = TypeVar("_Opened", bound="_Blocking")
+# The promise of a call that only holds an item, and is told nothing.
+_UNUSED: Pending[None] = Pending()
 
 
 class _Blocking(PortSession):
@@ -60,7 +63,8 @@ class Writer(PortWriter, _Blocking):
         payload, call = to_payload(value), new_call(outcome, timeout)
         undo = partial(self._session.abandon, call)
         try:
-            self._admit(payload, call)
+            if not self._session.leave_to_errand(payload, call):
+                self._admit(payload, call)
             return outcome.result()
         except TidelockError:
             raise
@@ -75,7 +79,8 @@ class Writer(PortWriter, _Blocking):
         payload, call = to_payload(value), new_call(outcome, timeout)
         undo = partial(self._session.abandon, call)
         try:
-            self._admit(payload, call)
+            if not self._session.leave_to_errand(payload, call):
+                self._admit(payload, call)
             return outcome
         except TidelockError:
             raise
@@ -102,20 +107,18 @@ class Writer(PortWriter, _Blocking):
         return ERRANDS.run(self._kept_outcomes())
 
     def _admit(self, value: Payload, call: Call) -> None:
-        session = self._session
-        with session.lock:
-            if session.has_room_behind_errands(value):
-                ERRANDS.post(partial(session.put_unattended, value, call))
-                return
-        if (admission := ERRANDS.ask(partial(session.put, value, call, Pending))) is not None:
+        if (admission := ERRANDS.ask(partial(self._session.put, value, call, Pending))) is not None:
             cast("Pending[None]", admission).result()
 
 
 class Reader(PortReader, _Blocking):
     """Takes items from one port. `for` keeps takes outstanding, and runs until the reader is closed."""
 
-    # How many errands are due that may give an item back. No later item may pass theirs.
-    _giving_back = 0
+    def __init__(self, session: Session, new_promise: Callable[[], Promise]) -> None:
+        super().__init__(session, new_promise)
+        # How many errands are due that may give an item back. No later item may pass theirs.
+        self._giving_back = 0
+        self._acknowledged = Batch[int](session.release)
 
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""
@@ -135,13 +138,14 @@ class Reader(PortReader, _Blocking):
         """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
         with self._session.lock:
             self._session.require_answered(seq)
-            ERRANDS.post(partial(self._release, seq))
+            if not self._acknowledged.join(seq):
+                self._acknowledged.begin(seq)
 
     def __iter__(self) -> "Reader":
         return self
 
     def __next__(self) -> Completed:
-        call = new_call(Pending(), None)
+        call = Call(_UNUSED, NEVER)
         undo = partial(self._give_back, call)
         try:
             if self._subscription is not None and not self._giving_back:

@@ -12,12 +12,14 @@ import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
+from functools import partial
 from queue import SimpleQueue
-from typing import Any, TypeVar, cast
+from typing import Any, Generic, TypeVar, cast
 
 from tidelock._threads import LOCK, NETWORK, Pending
 
 _Result = TypeVar("_Result")
+_Entry = TypeVar("_Entry")
 
 
 def _holds_lock() -> bool:
@@ -113,3 +115,40 @@ def _settle(result: Pending[_Result], work: Callable[[], _Result]) -> None:
 
 
 ERRANDS = _Errands()
+
+
+class Batch(Generic[_Entry]):
+    """Lets a row of like changes share one errand, since an errand costs more than a put. Needs the lock."""
+
+    def __init__(self, change: Callable[[list[_Entry]], None]) -> None:
+        # How many entries wait, in all of its errands.
+        self.waiting = 0
+        self._change = change
+        self._entries: list[_Entry] = []
+        self._errand: Callable[[], None] | None = None
+
+    def join(self, entry: _Entry) -> bool:
+        """Adds the entry if the newest errand of all is this batch's, so that it passes no other."""
+        due = ERRANDS.due
+        if not due or due[-1] is not self._errand:
+            return False
+        self.waiting += 1
+        self._entries.append(entry)
+        return True
+
+    def begin(self, entry: _Entry) -> None:
+        """The errand is due before it has the entry, so an interrupt leaves the count true."""
+        if not _on_main_thread():
+            ERRANDS.run_due()
+            self._change([entry])
+            return
+        while not self.join(entry):
+            entries: list[_Entry] = []
+            errand = partial(self._run, entries)
+            self._entries, self._errand = entries, errand
+            ERRANDS.post(errand)
+
+    def _run(self, entries: list[_Entry]) -> None:
+        self.waiting -= len(entries)
+        self._change(entries)
+        entries.clear()

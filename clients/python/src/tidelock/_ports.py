@@ -117,13 +117,7 @@ class PortReader(PortSession):
         """Says that the item of take `seq` has been dealt with. Each item needs its own call, in any order."""
         with self._session.lock:
             self._session.require_answered(seq)
-            self._release(seq)
-
-    def _release(self, seq: int) -> None:
-        """Needs the session's lock."""
-        self._session.release(seq)
-        if self._subscription is not None:
-            self._subscription.refill()
+            self._session.release((seq,))
 
     def _claim(self, call: Call, told: Outcome) -> Outcome:
         with self._session.lock:

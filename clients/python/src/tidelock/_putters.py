@@ -31,13 +31,14 @@ class Putters:
     def heard_through(self) -> int:
         return next(iter(self._held), sys.maxsize) - 1
 
-    def has_room_for(self, count: int, bytes_each: int) -> bool:
-        within_kept = self._window.next + count - 1 - self.heard_through() <= _KEPT_OUTCOMES
-        return within_kept and not self.backlog and self._window.room(count * bytes_each) >= count
+    def sure_room(self, bytes_each: int) -> int:
+        """How many more puts of up to that size are sure to fit."""
+        within_kept = _KEPT_OUTCOMES - (self._window.next - 1 - self.heard_through())
+        return 0 if self.backlog else min(within_kept, self._window.room_for(bytes_each))
 
     def add(self, value: Payload, call: Call) -> None:
         """The window must have room. The cluster would never accept a put too far above a held outcome."""
-        while self._window.next - self.heard_through() > _KEPT_OUTCOMES:
+        while self._held and self._window.next - self.heard_through() > _KEPT_OUTCOMES:
             seq, oldest = next(iter(self._held.items()))
             if oldest.told_unknown and not oldest.abandoned:
                 advice = f"put {seq} on {self._port} ended as unknown; repeat it first"

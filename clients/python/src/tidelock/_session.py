@@ -8,12 +8,12 @@ Closing cancels what waits, then saves `done`, forgets the client, or leaves a n
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from tidelock import _ports_pb2 as wire
 from tidelock._answers import Answers
 from tidelock._done import Done
-from tidelock._errands import ERRANDS
+from tidelock._errands import ERRANDS, Batch
 from tidelock._errors import Code, TidelockError
 from tidelock._link import Link
 from tidelock._options import SessionOptions
@@ -21,7 +21,7 @@ from tidelock._pacer import Pacer
 from tidelock._putters import Putters
 from tidelock._servers import Servers
 from tidelock._takers import Takers
-from tidelock._threads import LOCK
+from tidelock._threads import LOCK, Pending
 from tidelock._ticker import TICK_SECONDS, ticks
 from tidelock._values import Completed, Payload
 from tidelock._window import NEVER, Call, News, Promise, Window
@@ -57,11 +57,14 @@ class Session:
         self.takers = Takers(self.window, self.news)
         self._callers: Putters | Takers = self.putters if puts else self.takers
         self.answers = Answers(self.window, puts, self._callers)
+        self._unattended = Batch(self._put_unattended)
+        # How many more puts may join the newest batch.
+        self._sure_room = 0
         self.at_open = wire.Opened()
         self.failure: TidelockError | None = None
         self.closing_since: int | None = None
         self._has_timeouts = False
-        # Called under the lock after answers have been applied, and at the end.
+        # Called under the lock after answers have been applied, when a full window gains room, and at the end.
         self.on_progress: Callable[[], None] = lambda: None
         self._loop = asyncio.get_running_loop()
         self.opened = asyncio.Event()
@@ -98,7 +101,8 @@ class Session:
         """Returns None if the put fits the window, and otherwise the promise of its admission."""
         with self.lock:
             self.require_open()
-            self._has_timeouts |= call.deadline != NEVER
+            if call.deadline != NEVER:
+                self._has_timeouts = True
             if self.putters.backlog or self.window.room() <= 0:
                 admission = new_promise()
                 self.putters.backlog.append((value, call, admission))
@@ -108,19 +112,32 @@ class Session:
             self.flush()
             return None
 
-    def has_room_behind_errands(self, value: Payload) -> bool:
-        """Whether a put is sure to fit even if every errand that is due adds one first. Needs the lock."""
-        small = len(value.data) <= _ERRAND_BYTES
-        return small and self.is_open() and self.putters.has_room_for(len(ERRANDS.due) + 1, _ERRAND_BYTES)
+    def leave_to_errand(self, value: Payload, call: Call) -> bool:
+        """Returns False, and does nothing, unless the put is sure to fit even if every errand that is due adds one."""
+        if len(value.data) > _ERRAND_BYTES:
+            return False
+        with self.lock:
+            self._sure_room -= 1
+            if self._sure_room >= 0 and self._unattended.join((value, call)):
+                return True
+            self._sure_room = self.putters.sure_room(_ERRAND_BYTES) - self._unattended.waiting - len(ERRANDS.due) - 1
+            if self._sure_room < 0 or not self.is_open():
+                return False
+            self._unattended.begin((value, call))
+            return True
 
-    def put_unattended(self, value: Payload, call: Call) -> None:
-        """For a put that was sure to fit. Its caller has gone on, so an error goes to its promise. Needs the lock."""
-        try:
-            self.require_open()
-            self._has_timeouts |= call.deadline != NEVER
-            self.putters.add(value, call)
-        except TidelockError as error:
-            self.news.append((call.promise, error, None))
+    def _put_unattended(self, puts: list[tuple[Payload, Call]]) -> None:
+        """Their callers have gone on, so an error goes to their promises."""
+        is_open, add = self.is_open(), self.putters.add
+        for value, call in puts:
+            try:
+                if not is_open:
+                    self.require_open()
+                if call.deadline != NEVER:
+                    self._has_timeouts = True
+                add(value, call)
+            except TidelockError as error:
+                self.news.append((call.promise, error, None))
         self.flush()
 
     def take(self, call: Call) -> None:
@@ -157,14 +174,20 @@ class Session:
         if seq in self.takers.unclaimed:
             raise ValueError(f"take {seq} on {self.port} has not been answered to any caller")
 
-    def release(self, seq: int) -> None:
-        """Its item is acknowledged. Needs the lock."""
-        if seq in self.window.operations:
-            self.window.release(seq)
+    def release(self, seqs: Iterable[int]) -> None:
+        """Their items are acknowledged. Needs the lock."""
+        window = self.window
+        was_full = window.room() <= 0
+        for seq in seqs:
+            if seq in window.operations:
+                window.release(seq)
+        if not self._ticking:
             self._keep_ticking()
+        if was_full:
             self._admit()
-            if self.window.unsent > 0 or self.closing_since is not None or self._done.is_urgent():
-                self.flush()
+            self.on_progress()
+        if window.unsent > 0 or self.closing_since is not None or self._done.is_urgent():
+            self.flush()
 
     def cancel(self) -> None:
         """Each operation is sent or repeated as cancelled, so the cancellation outlives a failover."""
@@ -327,7 +350,7 @@ class Session:
         if self.options.keep_outcomes:
             return 0
         if window.first > self._first_seq:
-            return min(window.first - 1, self.putters.heard_through())
+            return min(window.first - 1, self.putters.heard_through()) if self._puts else window.first - 1
         return min(window.first, self.at_open.next_seq) - 1 if self._puts and window.next > window.first else 0
 
     def _flush(self) -> None:
@@ -395,9 +418,7 @@ class Session:
                 self._callers_loop.call_soon_threadsafe(self._tell, news)
 
     def _tell(self, news: News) -> None:
-        for promise, word, put in news:
-            if put is not None:
-                self._hear(put, promise)
+        for promise, word, _ in self._hear(news) if news else ():
             if promise.done():
                 continue
             if isinstance(word, TidelockError):
@@ -405,13 +426,21 @@ class Session:
             else:
                 promise.set_result(word)
 
-    def _hear(self, put: Call, promise: Promise) -> None:
+    def _hear(self, news: News) -> News:
+        """Lets done pass the puts. Returns the promises that must be kept without the lock."""
+        watched: News = []
         with self.lock:
-            if promise.done():
-                self.putters.abandon(put)
-            else:
-                self.putters.heard(put)
-                self._keep_ticking()
+            for entry in news:
+                promise, word, put = entry
+                if type(promise) is not Pending or type(word) is not Completed or not promise.set_if_unwatched(word):
+                    watched.append(entry)
+                    if put is not None and promise.done():
+                        self.putters.abandon(put)
+                        continue
+                if put is not None and self.options.resume:
+                    self.putters.heard(put)
+            self._keep_ticking()
+        return watched
 
     def _may_forget(self) -> bool:
         """An item that was taken but not acknowledged exists only under this name, so the name has to stay."""

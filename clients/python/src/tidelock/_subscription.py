@@ -33,7 +33,8 @@ class Subscription:
             if session.closing_since is not None:
                 return None
             session.require_open()
-            self.refill()
+            if self._is_low():
+                self.refill()
             if not session.takers.unclaimed:
                 self._waiters = [waiter for waiter in self._waiters if not waiter.done()] + [new_promise()]
                 return self._waiters[-1]

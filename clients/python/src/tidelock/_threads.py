@@ -105,6 +105,13 @@ class Pending(Generic[_Result]):
         if future is not None:
             self._pass_on(future)
 
+    def set_if_unwatched(self, word: object) -> bool:
+        """For the client's own use, under the lock. It does nothing if it would have to wake or call anyone."""
+        if self._gates or self._future is not None or self._word is not _UNSETTLED:
+            return False
+        self._word = word
+        return True
+
     set_exception = set_result
 
     def _wait(self, timeout: float | None) -> None:

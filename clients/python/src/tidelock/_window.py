@@ -99,8 +99,11 @@ class Window:
     def start_at(self, seq: int) -> None:
         self.first = self.next = self._send_from = seq
 
-    def room(self, coming_bytes: int = 0) -> int:
-        return 0 if self._put_bytes + coming_bytes >= _MAX_PUT_BYTES else self._limit - (self.next - self.first)
+    def room(self) -> int:
+        return 0 if self._put_bytes >= _MAX_PUT_BYTES else self._limit - (self.next - self.first)
+
+    def room_for(self, bytes_each: int) -> int:
+        return min(self.room(), (_MAX_PUT_BYTES - self._put_bytes) // bytes_each)
 
     def add(self, operation: Operation) -> None:
         operation.seq = self.next

@@ -206,5 +206,5 @@ def _accept(session: Session, taken: Completed) -> Lease:
         advice = f"To get back what was taken, run: tidelock collect {session.port} --client {session.options.client}"
         raise TidelockError(Code.BAD_REQUEST, f"{session.port} is not the work of a jobs buffer. {advice}") from None
     with session.lock:
-        session.release(taken.seq)
+        session.release([taken.seq])
     return lease

@@ -21,6 +21,8 @@ from tidelock._worker import WorkerTasks, check_arguments, close_all
 __all__ = ["Reader", "Tidelock", "Worker", "Writer", "connect"]
 
 _Self = TypeVar("_Self", bound="_Awaiting")
+# A caller that always finds room would never let its loop run, where its outcomes would pile up.
+_PUTS_PER_TURN = 256
 
 
 class _Awaiting(PortSession):
@@ -43,16 +45,10 @@ class _Awaiting(PortSession):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    @contextmanager
-    def _calling(self, promise: Promise, timeout: float | None) -> Iterator[Call]:
+    def _stop_waiting(self, call: Call, cause: BaseException) -> None:
         """Whatever else than its own error ends the caller's wait, the operation's outcome is not lost with it."""
-        call = new_call(promise, timeout)
-        try:
-            yield call
-        except BaseException as error:
-            if not isinstance(error, TidelockError):
-                self._session.abandon(call)
-            raise
+        if not isinstance(cause, TidelockError):
+            self._session.abandon(call)
 
 
 class Writer(PortWriter, _Awaiting):
@@ -61,15 +57,18 @@ class Writer(PortWriter, _Awaiting):
     async def put(self, value: object, timeout: float | None = None) -> Outcome:
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        with self._calling(outcome, timeout) as call:
-            await self._admit(value, call)
+        call = new_call(outcome, timeout)
+        await self._admit(to_payload(value), call)
+        try:
             return await outcome
+        except BaseException as cause:
+            self._stop_waiting(call, cause)
+            raise
 
     async def submit(self, value: object, timeout: float | None = None) -> asyncio.Future[Outcome]:
         """Starts a put, waiting only for room in the window. Cancelling the future does not stop the put."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        with self._calling(outcome, timeout) as call:
-            await self._admit(value, call)
+        await self._admit(to_payload(value), new_call(outcome, timeout))
         return outcome
 
     async def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
@@ -82,9 +81,15 @@ class Writer(PortWriter, _Awaiting):
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
         return await NETWORK.call(self._kept_outcomes())
 
-    async def _admit(self, value: object, call: Call) -> None:
-        if (admission := self._session.put(to_payload(value), call, asyncio.Future)) is not None:
-            await cast("asyncio.Future[None]", admission)
+    async def _admit(self, value: Payload, call: Call) -> None:
+        try:
+            if (admission := self._session.put(value, call, asyncio.Future)) is not None:
+                await cast("asyncio.Future[None]", admission)
+            elif call.seq % _PUTS_PER_TURN == 0:
+                await asyncio.sleep(0)
+        except BaseException as cause:
+            self._stop_waiting(call, cause)
+            raise
 
     @contextmanager
     def _repeating(self, seq: int, promise: Promise, timeout: float | None) -> Iterator[None]:
@@ -102,9 +107,13 @@ class Reader(PortReader, _Awaiting):
     async def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is cancelled, the next take gets its item."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        with self._calling(outcome, timeout) as call:
+        call = new_call(outcome, timeout)
+        try:
             self._start(call)
             return self._claim(call, await outcome)
+        except BaseException as cause:
+            self._stop_waiting(call, cause)
+            raise
 
     def __aiter__(self) -> "Reader":
         return self
