@@ -6,8 +6,6 @@ import services
 from cluster import Cluster, Verdict, finish, options, run, say, until
 
 BODY = '(in, work, result, out, failed) { jobs<"", "LEASE", 3, 1000000>(in, work, result, out, failed) }'
-# A connector that has done nothing needs about half of this.
-IDLE_BYTES = 150_000
 CROWD = """
     int count = Integer.parseInt(args[0]);
     Tidelock cluster = Tidelock.connect();
@@ -59,10 +57,10 @@ def case() -> Verdict:
         last = services.start(c, services.command(c, "java", LAST))
         left = c.cli("take", "q/out", "--count", jobs, "--timeout", "30s").out.splitlines()
         finish(last)
-        until(lambda: names() == 0 and memory() < IDLE_BYTES, 30)
+        until(lambda: names() == 0 and memory() == 0, 30)
         once = sorted(left) == sorted(f'{{"job":{job},"value":{job}}}' for job in range(jobs))
         figure = f"{len(left)} of {jobs} jobs left; {names()} names and {memory()} bytes stay"
-        return once and names() == 0 and memory() < IDLE_BYTES and c.cli("undeploy", "q").code == 0, figure
+        return once and names() == 0 and memory() == 0 and c.cli("undeploy", "q").code == 0, figure
 
 
 if __name__ == "__main__":

@@ -1,0 +1,37 @@
+# Workers, and names that expire
+
+A worker for `jobs` needed two sessions, a timer and two durable names. Shared names ended each other, and each fresh name that was killed
+stayed among a port's 65,536, with the jobs that it had taken. [The manual](../docs/clients.md#workers) has what one call now does.
+
+## How the servers know a worker
+
+| Option | Verdict |
+|---|---|
+| A flag in `Open`, saved with the client | It needs a new effect, which moves, changes, backups and HTTP must each carry. |
+| Erase every throwaway name after a while | A throwaway reader of a `fifo` holds the only copy of its items. |
+| Expire all names at a `jobs`' ports | A durable name's outcomes are promised for good. And a filter or a cut may lie between the buffer and its port. |
+| **A reserved prefix, `tmp-ephemeral-`** | The name already travels everywhere. No format or message changes, and a put or take pays nothing. |
+
+A worker that is pointed at the wrong port must lose nothing. So the server looks at the kept items themselves when the name expires, and keeps one that holds anything but a leased job.
+For that it never seals such a name's outcomes. The library stops at the first such item, and leaves it unacknowledged.
+
+Erasing at the end of the stream would need no timer. But a worker that only reconnects would then lose the jobs that were on their way, and each would cost a try and a whole lease.
+So a name has 10 s, as a saved request has. That is no limit on how fast workers may come, since a full port erases the longest absent at once.
+
+An erased name leaves no tombstone. Its first stream pins a generation of its own, which ends with the name, so a session that comes back hears `FORGOTTEN` and opens a new name.
+It may repeat its reports there, because a ticket counts once.
+
+## How a worker knows its lease
+
+An argument would drift from the connector, `describe` needs an admin's token, and a fixed short period costs a put for every running job. The ticket now ends with the lease in milliseconds.
+A change that shortens the lease to under a third can therefore cost a running job one try.
+
+## Numbers
+
+`faults/killed_workers_leave_nothing.py`: 100,000 Java workers, 5,000 to a process, each finished one job and was killed with a second. All 200,000 jobs left once.
+The fullest server's `queues` pool rose to 58 MB, most of it the rows of leased jobs, and ended at 77 KB with no names.
+
+## What remains
+
+- A handler that hangs keeps its job for as long as its process lives.
+- Names that are at a port when it is undeployed stay with its other outcomes, until it is deployed again or forgotten.
