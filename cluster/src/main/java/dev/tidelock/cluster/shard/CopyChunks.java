@@ -44,7 +44,8 @@ final class CopyChunks implements ChunkSink {
     private final Remote remote;
     private final Executor writers = DiskThreads.named("chunk-write");
     private final Executor readers = DiskThreads.named("chunk-read");
-    private final ItemReader itemReader = new ItemReader(this::files, this::readOrFetch);
+    private final ItemReader itemReader =
+            new ItemReader((hash, ranges) -> files().readUnchecked(hash, ranges), this::readOrFetch);
     private final AtomicLong restores = new AtomicLong();
     private final Semaphore news = new Semaphore(0);
     private volatile @Nullable Chunks files;

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,12 @@ final class ItemReader {
     /** Of a chunk's items, one in so many takes as long to read as all of it. */
     private static final int DENSE = 4;
 
-    private final Supplier<Chunks> files;
+    /** See {@link Chunks#readUnchecked}. */
+    interface Parts {
+        List<byte[]> read(HashCode hash, List<Chunks.Range> ranges) throws IOException;
+    }
+
+    private final Parts parts;
     private final Function<HashCode, byte[]> readWhole;
 
     /** For each item its offset and its checksum, and last the file's length. */
@@ -39,8 +43,8 @@ final class ItemReader {
             .softValues()
             .build();
 
-    ItemReader(Supplier<Chunks> files, Function<HashCode, byte[]> readWhole) {
-        this.files = files;
+    ItemReader(Parts parts, Function<HashCode, byte[]> readWhole) {
+        this.parts = parts;
         this.readWhole = readWhole;
     }
 
@@ -79,7 +83,7 @@ final class ItemReader {
                 .map(place -> new Chunks.Range(index[2 * place.index()], index[2 * place.index() + 2]))
                 .toList();
         try {
-            List<byte[]> items = files.get().readUnchecked(chunk.hash(), ranges);
+            List<byte[]> items = parts.read(chunk.hash(), ranges);
             for (int item = 0; item < items.size(); item++) {
                 if (checksum(items.get(item), 0, items.get(item).length)
                         != index[2 * places.get(item).index() + 1]) {

@@ -62,6 +62,11 @@ final class Delay implements Kind {
     }
 
     @Override
+    public boolean hasRows() {
+        return false;
+    }
+
+    @Override
     public boolean affects(int used, int other) {
         return used == OUTPUT || waitNanos == 0;
     }

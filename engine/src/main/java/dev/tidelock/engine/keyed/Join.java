@@ -230,7 +230,7 @@ final class Join implements Kind {
     }
 
     private boolean isPartner(int input, Value item) {
-        Line line = isCrowded() ? null : lines.get(keys.of(item));
+        Line line = isCrowded() || table.pager.isBehind() ? null : lines.get(keys.of(item));
         return line != null && line.lacking[input] != null && (!table.isOverfull() || line.isCompletedBy(input));
     }
 
@@ -351,7 +351,9 @@ final class Join implements Kind {
     /** The group is the oldest of its key. With {@code lastItems}, its items are of those inputs. */
     private void close(TableRow row, long[] inputs, List<Value> lastItems, Outlet outlet) {
         removeOldest(row.key);
-        List<Value> items = outlet.closed.isEmpty() ? table.pager.itemsOf(row, row.itemCount()) : null;
+        List<Value> items = outlet.closed.isEmpty() && !outlet.queue.awaitsSealing()
+                ? table.pager.itemsOf(row, row.itemCount())
+                : null;
         if (items != null) {
             leave(row, inputs, Iterables.concat(items, lastItems), outlet);
             return;

@@ -144,7 +144,7 @@ public final class KeyedBuffer extends Region {
         kind.absorb();
         dueNanos = kind.advance();
         settled = dueNanos != Kind.AT_ONCE;
-        boolean pagesMore = table.pager.review(settled);
+        boolean pagesMore = kind.hasRows() && table.pager.review(settled);
         settled &= !pagesMore;
         conclude();
         if (settled) {

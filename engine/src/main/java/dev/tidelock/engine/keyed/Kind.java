@@ -41,6 +41,11 @@ interface Kind {
     /** Does what is due, and fills the outlets. Returns the table's time at which it is next needed. */
     long advance();
 
+    /** If so, the private queue is the {@link RowPager}'s. */
+    default boolean hasRows() {
+        return true;
+    }
+
     /** Whether work waits until undecided rounds are over. */
     default boolean awaitsRounds() {
         return false;

@@ -109,7 +109,7 @@ final class RowPager extends Occupant.Paged {
     /** Ends a run of the kind. Returns whether it has more to do at once. */
     boolean review(boolean kindIsDone) {
         boolean more = pageOut();
-        if (inUse.size() > 0) {
+        if (queue.items.size() > 0) {
             dropUnused();
             more |= compact();
         }
@@ -175,7 +175,7 @@ final class RowPager extends Occupant.Paged {
 
     private void dropUnused() {
         long first = inUse.start();
-        while (first < inUse.end() && inUse.get(first) == null) {
+        while (first < queue.items.end() && inUse.get(first) == null) {
             first++;
         }
         inUse.dropBefore(first);

@@ -158,6 +158,24 @@ class KeyedTest {
                 .isLessThan(200_000);
     }
 
+    @Test
+    void aJobIsLoggedOnce() {
+        Lockstep cluster = new Lockstep(JOBS.formatted("", 4), "");
+        put(cluster.open("in"), "'" + "x".repeat(100_000) + "'");
+        cluster.run(100);
+        long before = cluster.loggedBytes();
+        Service work = cluster.open("work");
+        work.take();
+        cluster.run(200);
+        put(cluster.open("result"), ticket(work, 0) + "'value':0}");
+        cluster.run(100);
+        Service out = cluster.open("out");
+        out.take();
+        cluster.run(200);
+        assertThat(out.taken).hasSize(1);
+        assertThat(cluster.loggedBytes() - before).isBetween(1L, 10_000L);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", JOBS_CUT})
     void jobsAreLeasedOldestFirstAndOneOfEachKey(String placement) {
