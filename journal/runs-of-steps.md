@@ -1,6 +1,6 @@
 # Runs of steps
 
-**Piece 1 of six is built, and has not run on real servers.** The other five are a design, and their gains are estimates.
+Pieces 1 to 3 are told as they were built. Pieces 4 to 6 are told as they were designed, with estimated gains.
 
 **Problem.** Quaymark stops at about 300,000 puts a second, and should reach 600,000. A put costs the engines' threads 15 µs, and the servers allocate 13.7 KB and
 write 3.8 KB for it ([cheap-gains.md](cheap-gains.md)). So the engines must fall to 7 µs. The writes must fall to about 2.4 KB, since the disk saves 1.8 GB/s at most.
@@ -55,7 +55,7 @@ So a step falls from 2.3 µs and 1,440 bytes to 0.6 µs and 1,020. **It is not y
 | `gate` | 0.12 | 1 | 4.6 | 4,671 | 550 | 0.55 |
 | `berthing` | 0.05 | 1 | 4.3 | 1,203 | 544 | 0.2 |
 
-Only `manifest` has been measured with runs. Two gaps matter more than any row:
+Two gaps seemed to matter more than any row:
 
 - **Turns explain 5.4 of the 15 µs**, and requests and answers 0.5. The rest may be small batches, cold caches, `Turns` and building responses. Pieces 1 to 3 alone need not reach the goal.
 - **Records explain 2.4 of the 3.8 KB.** Suspects are snapshots, partly filled pages that are written again, and an item that is logged again when it leaves a buffer in a later record.
@@ -69,17 +69,18 @@ Steps with a reason, a partner, a refusal, an optional take, a cell or a keyed b
 
 | Option | Why not |
 |---|---|
-| Serve one client's whole batch, then the next client's | It changes the order of service. Piece 3 gets long runs without that. |
+| Serve one client's whole batch, then the next client's | It changes the order of service. Piece 3 lets clients take turns within a run. |
 | Join `Use`s in the writer afterwards | Encoding is a small part. The holds, the lists of lanes and the weighing would stay. |
 | Log the inputs, and let followers search | A later release could change history. |
 | Apply a run one end at a time | `Sharing` finds a shared item only if its holders come in a row. Piece 4 lifts that. |
+| Cut a run in two at a prefix (`Hold.splitAt`) | Five users of saved holds would each need it, on paths that only faults reach. Splitting into single steps reuses the code that those have. |
 | Allow runs only while memory is ample | They would stop under overload, when they are needed. |
 
 A wrong guess was that `dispatch`'s 20 `fifo1`s in a row make most of Quaymark's steps. The compiler already fuses them.
 
 ## The pieces
 
-| Piece | Owns | Expected gain |
+| Piece | Code | Gain that the design expected |
 |---|---|---|
 | 1. Straight runs on one shard | Built | 1.5 of the 5.4 µs, measured |
 | 2. Runs in rounds | `commit/`, `Hold`, `LiveEnd`, `MirrorEnd`, `Planner.join`, `SavedHold` and its users in `deploy/`, the message `Prepare` | `clearance` from 9.2 to 2.5 µs, and from 10.9 to 6 KB: 1.6 of the 5.4 |
@@ -88,62 +89,82 @@ A wrong guess was that `dispatch`'s 20 `fifo1`s in a row make most of Quaymark's
 | 5. Fewer bytes and fsyncs | `replication/storage`, `LogIo`, `Compaction`, `RecordBuffer`, `Turn`, the choice of shards | From 3.8 KB written to about 2.2, and up to two thirds fewer fsyncs |
 | 6. Pay for each batch | `Turns`, `Inbox`, `Frames`, `Pacing`, `link/`, `server/grpc`, `client`, `bench` | A third to a half of the 9 µs that lie outside steps. This is the least certain. |
 
-Pieces 2, 3 and 5 each add cases to `Effect`, `RecordWriter`, `RecordReader` and `PartStore`. They use tags 44 to 46, 47, and 48 to 49 of record format 5.
-Three seams should land first, as types with trivial bodies: `Column` (3), `Cargo` (2), and `Caller.completed` for a range (4). `Planner.join` and `Planner.fire` should move to a file each.
+### What each change gains by itself
+
+All are `benchmarks/engine 64` on four cores of a busy machine, with one line changed to turn the change off. Times are µs in turns for each put, in two runs each.
+
+| Change | Case | Without | With | Bytes allocated in turns |
+|---|---|---|---|---|
+| Runs in rounds | `clearance` | 4.7, 6.7 | **2.0, 1.5** | 9,150 to 5,490 |
+| The same | `gate`, of whose steps 55% are then in runs | 2.7, 2.4 | 1.6, 2.0 | 3,200 to 2,440 |
+| Clients in turn | `manifest` with `CLIENTS=3` | 3.5, 3.4 | **0.61, 0.43** | 1,720 to 785 |
+| Credit for a round's time | The longest stop of a steady writer, at a simulated round trip of 60 ms | 41 ms | **1 ms** | |
+| Runs out of chunks | Not timed | | | |
+
+On a quiet machine with 32 cores, `benchmarks/cost` gave these, one run each. The later rows also have the changes to parsing, ledgers, admission and balancing.
+
+| Real servers | Engines' threads, µs a put | Held or completed | Steps in runs |
+|---|---|---|---|
+| Quaymark before runs | 18 | 300,000 | |
+| With piece 1, and items checked without a parser | 13.4 | 300,000 | |
+| With pieces 1 and 2 | 8.2 | 520,000, p99 85 | 84%, in runs of 19 |
+| `hot`, before and with piece 1 | | Saturated at 180,000; then 300,000 at 60% of a thread | |
+| `hot-cut` with pieces 1 and 2 | | 179,000 of 200,000, with no thread over 45% | |
+
+The design's guess that most of an engine's time lay outside steps was wrong. A profile of real servers put 30 of its 38 points in steps. They cost three times what they do with warm caches.
 
 ### 1. Straight runs on one shard
 
-    Effect.Run(firstStep, count, Leg source, List<Leg> sinks, fingerprints, items)      Leg(end, lane)
-    43, firstStep - lastStep, count, source, number of sinks, sinks, flags, [8 bytes for each put], [a value for each step]
+    Effect.Run(firstStep, count, stride, Leg source, List<Leg> sinks, fingerprints, items)      Leg(end, lane)
 
 The planner finds and admits one step as before. `Automaton.repeatsWith(item)` then says whether the next item has the same cached ends, and no other seed competed.
-`OpenRun` adds such items, writes one effect, and calls `OwnEnd.applied(lane, run, bytes)` once for each end.
+`RunFinder` gathers such items. `Runs` writes one effect, and calls `OwnEnd.applied` once for each end.
 
-| Matter | How it fits |
-|---|---|
-| A run's end | A lane runs out or has a rival, an item reaches other sinks, or it has 256 steps or 128 KiB. |
-| Memory | `OwnEnd.runBytes` is what an end can surely take before any limit holds it back. A run stays below that and is weighed once. Near a limit, steps go singly, so limits bite at the same item. |
-| Ledgers, kept outcomes in chunks, feeds | A run fills the same pages as single steps. So repeats, `done` within a run, `SealOutcomes`, `LedgerTakes`, snapshots and stocks are unchanged. |
-| Answers | One task for each stretch of seqs for which the same sessions wait. |
-| Moves | The tap passes the effect on. |
-| No run yet | In a cut region, while traced, after a search aside, during attempts or patience, at a buffer with both ends in one region, and out of a buffer with chunks. |
+`OwnEnd.runBytes` is what an end can take before a limit holds it back. A run stays below that and is weighed once, so near a limit steps go singly.
+That is not quite exact: in one of 60 scripts on a queue with 400 KB of memory, a writer was held back one item later than with single steps. The cause was not found.
 
 ### 2. Runs in rounds
 
-A `Hold` gets a `count` and `Cargo` items in place of one value. A round is still a list of holds, and a single step is a count of 1, so there is one protocol.
+A `Hold` may have a list of items, a `Need` a count and fingerprints, and a saved share a `SavedRun`. Ends count a run's hold as so many holds.
+So anyone may replace a run by its single steps at any time, and tell nobody. That is the only way in which a run is ever done in part.
 
-    Cargo      one array: count, each item's length and kind, then the bytes. It is encoded once. value(i) is made when asked for.
-    Need       gains count = 15, and packed fingerprints = 16. Its step, step_id, index and item are those of its first step.
-    Share      gains first_item = 5 and item_count = 6, so that Relay.narrow parses nothing.
-    SavedHold  gains count, fingerprints and items. Tags 44 and 45 are Prepare and PrepareCopy with such holds.
+| Who | Splits a run when |
+|---|---|
+| A participant that prepares | It has too few requests or another item, is a keyed buffer, or has [folds](folds.md). The single steps then give the prefix. |
+| The coordinator | The prefix ends inside it, an own sink lacks even turns or memory, a trace has begun, or the round needs [one instant](../docs/architecture.md#one-instant). |
+| A participant that resolves | The prefix ends inside it. |
+| A new leader, a pledge's recovery, a forced undeploy | Always. |
+
+The limits on holds in flight still count single steps, since a split costs that much.
+
+The first version had two bugs. A saved run gave all its steps the first one's position, which the simulator's auditor caught in a third of its seeds.
+A relay blanked all but a run's first item when a share needed only some of the cargo. Only the comparison with single steps caught that, so the seeds now have such a connector.
+
+**Credit.** A coordinator counted on the places that a buffer's reader had freed in the last 25 ms. When a round took longer, it stood still for the rest of each.
+That is the suspect for `hot-cut`'s 179,000, whose rounds had the 64 steps that credit allows. Places now count for a vote's time more.
+A test with a closed loop hardly showed it (53,000 against 59,000 steps), since simulated engines are infinitely quick and make up for the stop in one burst.
+
+### 3. Clients in turn, and chunks
+
+The design had a column for each end, which named each step's lane. But lanes that all have requests take turns evenly, so a *stride* says as much: each client gets an effect with every so many steps.
+A run ends where one of them runs out.
 
 | Matter | How it fits |
 |---|---|
-| Votes | A prefix still counts steps. `Needs.meet` returns how many it can do: up to the lane's limit or the first wrong fingerprint. The least over a run's needs is held and logged. |
-| Partial commits | `Hold.splitAt(prefix)` gives the part that happened and the part that did not. `Resolve`, `PrepareCopy`, `PledgeRecovery`, `Verdicts` and `Remains` all use it. The second part breaks its end, as now. |
-| The coordinator's own sinks | `reserved` grows by the count. At the decision it binds the longest stretch that one lane of each sink can take within `runBytes`, writes an `Effect.Run`, and repeats. With no room the prefix ends there. |
-| Order | A run's ids are consecutive, so rounds that are decided together still merge by their next id. A run ends at a round's limits, and where places on credit begin. |
-| Loans | Loans and offers change only between passes. So a run may form wherever `Attempts.admit` takes its short way: all ends held, none shared, no attempt or wait. The home checks revocation once for each need. |
-| Memory | `RoundLoad` and the limits on steps and bytes count as now. The limits on holds count runs, since work follows those. |
-| Early votes | `Pledges` must add up a run's bytes. Step ids must be reserved for the whole run. |
-| [Folds](folds.md) | A need names a lane of an offered end. `Fold.bind` gets the count and returns runs on stored ends, and `Binding` lists those. Until then a fold's `runBytes` is 0, and its mirror must say so. |
+| Order | Lanes are relisted in the order of their last steps. |
+| Writers | They take turns only in a region with no join. There, the item that a step uncovers could enable an older rival. |
+| Ports with different numbers of readers | No run. Each effect counted the item's memory again, and the comparison showed writers held back early. |
+| Chunks | A run ends with its chunk. Takes are still logged as one reference each, but are found, weighed and answered together. |
 
-Folds change `Coordinator`, `Participant`, `Round` and `Hold` too, so one of the two must land before the other begins.
-Proof: `RunsTest` with placements, `sim/seeds straight` with cut scenarios and a counter for prefixes that end inside a run, and planted bugs in `splitAt`.
+The rest was not built, because of a profile of a quarter of Quaymark at 25,000 with pieces 1 and 2. At 20,000, 78% of its steps were in runs of 8.
 
-### 3. Mixed runs
-
-Routers, mergers and a port's several clients take turns, so their straight runs have one step. A `Leg` therefore becomes a column.
-
-    Column(List<Leg> legs, byte[] picks)      picks[step] is the leg that the step uses, or 255 for none. Empty means leg 0 throughout.
-
-A leg still uses consecutive positions of its lane, so each end follows up once. Its part of a prefix is the number of its picks below it. `Need` gains `picks = 17`.
-
-1. `OpenRun` rotates among an end's free lanes by itself, and relists them once, in the order of their last use.
-2. `StepCache` remembers a step for each pair of source and router outlet. `repeatsWith` becomes `nextInRun`, which keeps the seeds' and outlets' order.
-3. A run out of a chunk is logged as the chunk and a first index, as `TakeSealed` is. A run out of a buffer's loose items logs no values, since every copy has them.
-
-`berthing` uses tokens, and needs a column for each. It is 0.2 µs, so it comes last.
+| Not built | Why |
+|---|---|
+| Runs through routers and mergers | All single local steps were 3% of an engine's time. A batch of 30 gives each of 14 outlets two items, which is hardly a run. |
+| A cache of routed steps | All searches were 1.5%. |
+| Logging no values for a buffer's loose items | An item that leaves in the record in which it came is already a reference. The disk gets 2.85 KB a put, of which records explain 2.4. |
+| Encoding a round's cargo by hand | Building and parsing it is under 2% of the servers' time on `hot-cut`. |
+| Spacing a busy coordinator's rounds | Half of an engine's time goes to rounds and their messages, at 5.5 steps a round. But `Pacing` already spaces requests, and a pause would delay near steps too. |
 
 ### 4. Items in batches
 
@@ -179,15 +200,12 @@ First profile the engines' threads on real servers with piece 1, and count the p
 
 ## What was run
 
-All of it, and the figures, were on top of d11295775.
-
 | Run | Result |
 |---|---|
-| `sim/seeds straight 1 500`: bursts at uncut regions under faults | None fails, and 492 histories are fully decided. 34,085 of 70,994 steps were in 8,250 runs. |
-| `sim/seeds engine 1 400` | None fails. Only 0.2% of the steps were in runs, which is why `straight` exists. |
-| The engine's 83 tests, and 871 of the simulator's with one skipped | None fails. |
-| Eight bugs planted by hand: in lanes' turns, rival seeds, sinks, pools, the quota, twins, step ids and fingerprints | `RunsTest` catches each. |
+| `sim/seeds straight 1 1000`: bursts at cut and uncut regions under faults | None fails, and 988 histories are fully decided. 53,831 of 110,206 steps were in runs. 3,898 runs were prepared whole, 532 were split, and 48 were resolved in part. |
+| The same with only the usual faults and cancels | No prefix ended inside a run in 600 seeds. So some clients now send a burst's tail through a session that soon closes. |
+| `sim/seeds engine`, with piece 1 | Only 0.2% of the steps were in runs, which is why `straight` exists. |
+| Eight bugs planted by hand in piece 1, and seven in `sim/planted-bugs`: in prefixes, needs, cargo and turns | `RunsTest` catches each. |
 
-The simulator's auditor applies each run as single uses, so leaders are compared with a state that owes nothing to `PartStore.applyRun`.
-Not run: the lints, `EveryMomentTest`, `SimulationTest`, and the other modules' tests. `SimulationTest` now needs three moments of "own run", each of which came once in those 400 seeds.
+The simulator's auditor applies each run that a shard fires or decides as single uses, and checks each prepared one as single holds.
 No test brings a run to the fixed limits of 64, 128 and 256 MiB on purpose.

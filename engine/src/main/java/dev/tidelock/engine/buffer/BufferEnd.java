@@ -261,7 +261,7 @@ public final class BufferEnd extends OwnEnd {
     void noteFreed(long places) {
         if (buffer.capacity() >= 2 * MOST_STEPS_ON_CREDIT && region.coordinatesOthers()) {
             if (turnover == null) {
-                turnover = new Turnover(region.context);
+                turnover = new Turnover(this);
             }
             turnover.add(places);
             region.roomChanged();
@@ -481,21 +481,26 @@ public final class BufferEnd extends OwnEnd {
         tellOtherEnd(run.count());
     }
 
+    /** A run refers to one chunk at most. */
+    @Override
+    public long stepsInTurn() {
+        return kind() == End.Kind.POP
+                ? Math.min(super.stepsInTurn(), store.items().firstStretch())
+                : super.stepsInTurn();
+    }
+
     @Override
     public boolean takesRuns() {
         return coupling == null;
     }
 
-    /** A step here may enable a rival at a twin in the same region. An item of a chunk is logged as a reference. */
+    /** A step here may enable a rival at a twin in the same region. */
     @Override
     public long runBytes() {
         if (coupling != null || (twin != null && twin.region.equals(region))) {
             return 0;
         }
-        if (kind() == End.Kind.POP) {
-            return store.items().hasChunks() ? 0 : Long.MAX_VALUE;
-        }
-        return requireNonNull(weight).roomBytes();
+        return kind() == End.Kind.POP ? Long.MAX_VALUE : requireNonNull(weight).roomBytes();
     }
 
     private void tellOtherEnd(int steps) {

@@ -1,21 +1,24 @@
 package dev.tidelock.engine.buffer;
 
+import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Chore;
-import dev.tidelock.engine.turn.Context;
 import java.util.concurrent.TimeUnit;
 
-/** The places of a buffer that came free lately. While its reader keeps up, as many more are about to. */
+/**
+ * The places of a buffer that came free lately. While its reader keeps up, as many more are about to. They count for longer than a round
+ * takes, or rounds could never reserve as many as are freed.
+ */
 final class Turnover {
-    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long BEYOND_VOTES_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private final Context context;
+    private final LiveEnd end;
     private final Chore startAgeing;
     private long recent;
     private long newest;
 
-    Turnover(Context context) {
-        this.context = context;
-        this.startAgeing = new Chore(context.reporting::add, this::startAgeing);
+    Turnover(LiveEnd end) {
+        this.end = end;
+        this.startAgeing = new Chore(end.region.context.reporting::add, this::startAgeing);
     }
 
     long places() {
@@ -31,6 +34,6 @@ final class Turnover {
     private void startAgeing() {
         long places = newest;
         newest = 0;
-        context.timers.after(RECENT_NANOS, () -> recent -= places);
+        end.region.context.timers.after(end.voteNanos + BEYOND_VOTES_NANOS, () -> recent -= places);
     }
 }

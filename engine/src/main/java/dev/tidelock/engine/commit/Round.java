@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Runs;
+import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.RoundId;
@@ -301,6 +302,8 @@ public final class Round {
             holds.forEach(hold -> expectedRoom.computeIfPresent(hold.end(), (end, places) -> places + hold.steps()));
         }
         yetToVote.addAll(shares);
+        long voteNanos = VoteTiming.usualNanos(shares);
+        sinks.forEach(sink -> sink.voteNanos = voteNanos);
         Messages.Prepare closed = requireNonNull(prepare).close(id, reliesOnBuffers, traced);
         // The round lives on until its decision, and the collector would copy all this meanwhile.
         prepare = null;

@@ -61,6 +61,9 @@ public abstract class LiveEnd {
     /** Undecided rounds that will take room here, though they have given up their reservations. */
     public int unreserved;
 
+    /** How long the votes usually take for the last round that reserved room here. */
+    public long voteNanos;
+
     public final History history = new History();
     public final Usage usage;
 

@@ -1,9 +1,13 @@
 package dev.tidelock.engine.end;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
@@ -195,11 +199,19 @@ public abstract class Region {
     @SuppressWarnings("ReferenceEquality")
     private static void referToSealedItems(List<Hold> holds) {
         for (Hold pop : holds) {
-            if (pop.isUseOf(End.Kind.POP) && ((OwnEnd) pop.end()).store.items().hasChunks()) {
+            Items.InChunk sealed = pop.isUseOf(End.Kind.POP)
+                    ? ((OwnEnd) pop.end()).store.items().firstInChunk()
+                    : null;
+            if (sealed != null) {
                 for (Hold take : holds) {
                     if (take.isUseOf(End.Kind.TAKE) && take.value() == pop.value()) {
                         OwnEnd port = (OwnEnd) take.end();
-                        port.reference = ((OwnEnd) pop.end()).store.items().referToFirst(port.effect(take));
+                        port.reference = new Effect.TakeSealed(
+                                port.store.index(),
+                                requireNonNull(take.lane()).id,
+                                take.stepId(),
+                                sealed.chunk(),
+                                sealed.index());
                     }
                 }
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves and applies runs, for the planner and for both sides of a round. A <i>run</i> is consecutive steps that each pass one source's next
@@ -25,7 +27,8 @@ public final class Runs {
 
     /** Every so many steps of a run, with the uses of the lanes that have their turn in those. */
     private record Portion(int turn, int stride, List<Value> items, List<Hold> uses) {
-        void commit(Region region) {
+        /** @param sealed where the run's first item lies, if ports are to log references to its items */
+        void commit(Region region, Items.@Nullable InChunk sealed) {
             for (Hold use : uses) {
                 checkState(
                         requireNonNull(use.lane()).position() == use.index(),
@@ -34,9 +37,31 @@ public final class Runs {
             }
             Effect.Run run = effect(uses, stride);
             long itemBytes = uses.getFirst().valueBytes();
-            region.part.write(run);
+            if (sealed == null) {
+                region.part.write(run);
+            } else {
+                writeWithReferences(region, run, sealed);
+            }
             for (Hold use : uses) {
                 ((OwnEnd) use.end()).applied(use, run, itemBytes, false);
+            }
+        }
+
+        private void writeWithReferences(Region region, Effect.Run run, Items.InChunk sealed) {
+            List<Hold> atBuffers =
+                    uses.stream().filter(use -> !use.isUseOf(End.Kind.TAKE)).toList();
+            if (!atBuffers.isEmpty()) {
+                region.part.write(effect(atBuffers, stride));
+            }
+            for (Hold use : uses) {
+                for (int place = 0; use.isUseOf(End.Kind.TAKE) && place < run.count(); place++) {
+                    region.part.write(new Effect.TakeSealed(
+                            number(use.end()),
+                            requireNonNull(use.lane()).id,
+                            run.step(place),
+                            sealed.chunk(),
+                            sealed.index() + turn + stride * place));
+                }
             }
         }
     }
@@ -121,7 +146,10 @@ public final class Runs {
                 deal(hold, portions);
             }
         }
-        portions.forEach(portion -> portion.commit(region));
+        Items.InChunk sealed = !held && first.isUseOf(End.Kind.POP)
+                ? ((OwnEnd) first.end()).store.items().firstInChunk()
+                : null;
+        portions.forEach(portion -> portion.commit(region, sealed));
         region.countSteps(first.stepId(), first.steps());
         region.context.count(Counter.RUNS);
         region.context.count(Counter.STEPS_IN_RUNS, first.steps());

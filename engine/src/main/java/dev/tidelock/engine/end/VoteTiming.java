@@ -55,7 +55,11 @@ public final class VoteTiming {
 
     /** For a round that involves them all. */
     public static long usualNanos(Collection<Piece> pieces) {
-        return pieces.stream().mapToLong(piece -> piece.votes.usualNanos).max().orElse(0);
+        long nanos = 0;
+        for (Piece piece : pieces) {
+            nanos = Math.max(nanos, piece.votes.usualNanos);
+        }
+        return nanos;
     }
 
     public void voted(long askedNanos, long nowNanos) {

@@ -199,13 +199,19 @@ public final class Items {
         return ringAt(index).at(index);
     }
 
-    /** The take of the first item as a reference, or null if that item is loose. */
-    public Effect.@Nullable TakeSealed referToFirst(Effect.Use take) {
+    /** Null unless the first item lies in a chunk. */
+    public @Nullable InChunk firstInChunk() {
         Segment first = segments == null ? null : segments.element();
         return first == null || first.isLoose()
                 ? null
-                : new Effect.TakeSealed(
-                        take.end(), take.lane(), take.step(), first.chunk(), (int) (first.start() - first.origin));
+                : new InChunk(first.chunk(), (int) (first.start() - first.origin));
+    }
+
+    public record InChunk(Chunk chunk, int index) {}
+
+    /** How many of the first items lie in the same chunk, or are all loose. */
+    public long firstStretch() {
+        return segments == null ? size() : segments.element().end - start();
     }
 
     /** See {@link #looseEnd}. */

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -81,6 +84,50 @@ class RunsTest {
         assertThat(Joiner.on(' ').join(reader.taken)).isEqualTo(putAgain);
         assertThat(successor.steps).isEqualTo(reader.steps);
         assertThat(cluster.count("split_prepares")).isPositive();
+    }
+
+    @Test
+    void runsOutOfChunksLogEachReadersItemsAsReferences() throws IOException {
+        SmallChunks disk = new SmallChunks("(in, out) { fifo<100000>(in, out) }", "in=0 out=0");
+        List<Value> items = LongStream.range(0, 3000)
+                .mapToObj(number -> Value.json("\"%0200d\"".formatted(number)))
+                .toList();
+        items.forEach(disk.cluster.open("in")::put);
+        disk.run(500);
+        long loggedBytes = disk.cluster.loggedBytes();
+        long stepsInRuns = disk.cluster.count("steps_in_runs");
+        Service first = disk.cluster.open("out", "first");
+        Service second = disk.cluster.open("out", "second");
+        first.takeAll(1500);
+        second.takeAll(1500);
+        disk.run(1000);
+        assertThat(disk.cluster.count("steps_in_runs") - stepsInRuns).isGreaterThan(2500);
+        assertThat(disk.cluster.loggedBytes() - loggedBytes).isLessThan(loggedBytes / 4);
+
+        var _ = disk.cluster.restart(0);
+        disk.attach();
+        Service again = disk.cluster.open("out", "second");
+        again.takeAll(1500);
+        disk.run(1000);
+
+        assertThat(Iterables.concat(first.taken, second.taken)).containsExactlyInAnyOrderElementsOf(items);
+        assertThat(again.taken).isEqualTo(second.taken);
+    }
+
+    @Test
+    void aBufferWhoseReaderKeepsUpNeverStopsDistantRounds() {
+        Lockstep cluster =
+                new Lockstep("(in, x, y, w) { sync(in, x) sync(in, y) fifo<128>(in, w) }", "in=0 x=1 y=2 w=0");
+        Service writer = cluster.open("in");
+        List<Service> readers = Stream.of("x", "y", "w").map(cluster::open).toList();
+        cluster.spread(60);
+
+        cluster.run(3000, () -> {
+            writer.putAll(Collections.nCopies(10, Value.NULL));
+            readers.forEach(reader -> reader.keepOpen(8000));
+        });
+
+        assertThat(writer.longestGapMillis(2500)).isLessThan(5);
     }
 
     @Test
