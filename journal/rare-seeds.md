@@ -20,10 +20,13 @@ Each was read from a dump of every fragment's ends after each pass. All were fau
 Deciding every lower step that overlaps any attempt would also have cured the first. But attempts of lower steps would then keep each other going,
 and near steps would stay far under load.
 
-## A wrong answer
+## Two wrong answers
 
 In seed 355117 a low put passed a high input that rules fed from a constant, through a cycle. The automaton let "no item can arrive" run round any cycle.
 The reference lets it run through no rules, since they can give before they get. The automaton now agrees.
+
+In seed 995019 a lost put and an unrelated take shared a step. A spout's firing was allowed alone, and was not run since no take was known. `Stalemate` then joined it
+with the loss, and a take came. It now joins firings only if none is allowed alone.
 
 ## The bound was broken
 

@@ -1,6 +1,8 @@
 package dev.tidelock.automaton;
 
 import dev.tidelock.automaton.Judge.Leniency;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Finds the step to fire when nothing is uncertain and yet every candidate tried was ruled out, which takes opposed
@@ -25,32 +27,45 @@ final class Stalemate {
         if (fromSeeds(seeds, Leniency.REASONS, step)) {
             return true;
         }
-        return anyAllowed() ? effects.describe(search.flow, step) : fromSeeds(seeds, Leniency.WAIVER, step);
+        return anyAllowedAlone() || anyAllowedTogether()
+                ? effects.describe(search.flow, step)
+                : fromSeeds(seeds, Leniency.WAIVER, step);
     }
 
     private boolean fromSeeds(IntSet seeds, Leniency leniency, Step step) {
-        for (int i = 0; i < seeds.size(); i++) {
-            search.reset();
-            search.seed(seeds.get(i));
-            while (search.solve()) {
-                if (!Strays.in(circuit, search.colouring) && allowed(leniency) && effects.describe(search.flow, step)) {
-                    return true;
-                }
-                search.reject();
+        return IntStream.range(0, seeds.size())
+                .anyMatch(i -> fromSeed(seeds.get(i), () -> allowed(leniency) && effects.describe(search.flow, step)));
+    }
+
+    private boolean fromSeed(int seed, BooleanSupplier isWanted) {
+        search.reset();
+        search.seed(seed);
+        while (search.solve()) {
+            if (!Strays.in(circuit, search.colouring) && isWanted.getAsBoolean()) {
+                return true;
             }
+            search.reject();
         }
         return false;
     }
 
-    /** Looks also at candidates with no effect, and at firings that share no wire but are each other's only reason. */
-    private boolean anyAllowed() {
+    /** Looks also at candidates with no effect. */
+    private boolean anyAllowedAlone() {
+        return IntStream.range(0, circuit.atoms)
+                .anyMatch(atom -> isReadyOrigin(atom) && fromSeed(atom, () -> allowed(Leniency.REASONS)));
+    }
+
+    private boolean isReadyOrigin(int atom) {
+        return circuit.originates(atom) && (atom >= circuit.terminals || search.flow.usable(atom));
+    }
+
+    /** Looks at firings that share no wire but are each other's only reason. */
+    private boolean anyAllowedTogether() {
         search.reset();
         do {
             origins.clear();
             for (int atom = search.lastSeed() + 1; atom < circuit.atoms; atom++) {
-                if (circuit.originates(atom)
-                        && search.colouring.mode[atom] == Colouring.IDLE
-                        && (atom >= circuit.terminals || search.flow.usable(atom))) {
+                if (isReadyOrigin(atom) && search.colouring.mode[atom] == Colouring.IDLE) {
                     origins.add(atom);
                 }
             }
