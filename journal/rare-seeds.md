@@ -24,6 +24,7 @@ and near steps would stay far under load.
 
 In seed 355117 a low put passed a high input that rules fed from a constant, through a cycle. The automaton let "no item can arrive" run round any cycle.
 The reference lets it run through no rules, since they can give before they get. The automaton now agrees.
+The first fix counted such a writer's reason as a blocked reader, and so let more low puts pass. Every test passed, and only a second run of the million showed it, in 8 of 450,000 seeds.
 
 In seed 995019 a lost put and an unrelated take shared a step. A spout's firing was allowed alone, and was not run since no take was known. `Stalemate` then joined it
 with the loss, and a take came. It now joins firings only if none is allowed alone.

@@ -83,7 +83,7 @@ final class Reasons {
         for (int wire = circuit.wires - 1; wire >= 0; wire--) {
             if (needsOrigin(wire) && !flows(wire) && !fromAtom.get(wire) && gives(wire)) {
                 fromAtom.set(wire);
-                blockedReaders[circuit.nodeOf[wire]]++;
+                blockedReaders[circuit.nodeOf[wire]] += circuit.isInput(wire) ? 1 : 0;
                 grew = true;
             }
         }

@@ -27,7 +27,7 @@ final class Stalemate {
         if (fromSeeds(seeds, Leniency.REASONS, step)) {
             return true;
         }
-        return anyAllowedAlone() || anyAllowedTogether()
+        return (anyAllowedAlone() || anyAllowedTogether())
                 ? effects.describe(search.flow, step)
                 : fromSeeds(seeds, Leniency.WAIVER, step);
     }

@@ -62,7 +62,11 @@ class SimulationTest {
 
     /** Each draws a rare connector that once broke a rule of its own. */
     @ParameterizedTest
-    @ValueSource(longs = {9869, 18550, 200614, 234099, 265760, 355117, 371534, 485959, 522639, 689453, 954627, 995019})
+    @ValueSource(
+            longs = {
+                9869, 18550, 27793, 105204, 200614, 234099, 265760, 355117, 371534, 485959, 522639, 689453, 954627,
+                995019
+            })
     void soDoTheRareOnes(long seed) {
         assertThat(Seeds.run(Simulation::runCalm, seed, 1).failures()).isEmpty();
     }
