@@ -81,6 +81,8 @@ Twelve servers and the load on one 32-core machine, one run of 15 or 20 s each. 
 | `spray` | 1,500 | 300 held | Held, p99 95 | None over 35% |
 | `sieve` | 150,000 | 60,000 in one run of three | Held, p99 95 | The hub's engine, 52% |
 
+With the cures below and runs in rounds, the box held these for 10 s, once each: `delta` 110,000 (p99 55, the hub's engine at 82%), `spray` 3,000 (51), and `sieve` 250,000 (33) and 450,000 (56).
+
 The column for 0.3.0 also lacks the other gains of this release. In `delta` each writer has its own connection, so a put is a packet each way: 50 µs of the servers' 182, and 50 in the load.
 The hub's engine needs about 8 µs, which would allow 120,000. Its profile is flat: planning 34%, deciding 28%, and reading offers and votes 16%.
 
@@ -98,7 +100,20 @@ The hub's engine needs about 8 µs, which would allow 120,000. Its profile is fl
 | 333 writers with 512 KiB each in flight pass a shard's 64 MiB. The Java client sent every rejected put again, and built an exception for each. The network threads did little else. | A rejection cuts the writer's flight to what was accepted. |
 | Each lane could offer 4 MiB, so the hub mirrored up to 700 MB. Half of its engine's time went on receiving them. | An end's waiting lanes share 8 MiB, beyond their first items. |
 
-The two were not timed apart. The first guess was to stop reading such streams sooner, but a server pauses a stream for only half a second.
+On the box, `delta` then completed 113,600 and `spray` 4,515. The two cures were not timed apart. The first guess was to stop reading such streams sooner, but a server pauses a stream for only half a second.
+
+## Did folds slow `funnel`?
+
+One run each on the box gave 67,200 steps a second for 0.3.0 and 54,500 with folds. The p50 was the same, and the p99 rose from 11 to 22 ms. The suspect was that all of a leaf's rounds now follow each other at one end.
+`Lockstep` ran 120 such writers on 12 shards for 4,000 ticks:
+
+| Logs | 0.3.0 | Now, without folds | With folds |
+|---|---|---|---|
+| Steady | 52,521 | 52,521 | 52,521 |
+| Uneven | 47,682 | 47,682 | 47,587 |
+| Uneven, and servers pause | 43,786 | 43,786 | 43,415 |
+
+So the protocol explains under 1%, and the cause is open. On the shared machine the compilers still took 1.15 cores after 25 s, against 0.64 in 0.3.0. The young generation is also five times as large, and is first touched under load.
 
 ## What remains
 
