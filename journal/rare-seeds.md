@@ -48,3 +48,4 @@ Committing the steps that fit and keeping the rest open would void none, but a d
 Timed seeds had lost their disk of up to 100 ms that fails one call in ten. With it back and the above mended, 1 of 600 seeds broke the bound:
 a take waited over 45 ms for the read of its own item. No engine can hide that, since a reader can outrun any read-ahead. So the oracle now excuses only the steps of an item
 whose read has begun, and has outlasted a round trip with a commit. A late start of a read, and every other step, are held to the bound.
+A verdict in that region may wait for such a read too (seeds 101460 and 101646), since refusing the take would be a wrong answer.

@@ -99,6 +99,9 @@ final class WaitBound {
         private final boolean mayAwaitBuffer;
         private final boolean hasPriority;
 
+        /** When a read was last seen to be stalled. A verdict must wait for the item, which may be a partner. */
+        private long stalledNanos = Long.MIN_VALUE;
+
         /** When each was first seen. */
         private final Map<Head, Long> heads = new LinkedHashMap<>();
 
@@ -181,7 +184,11 @@ final class WaitBound {
                             && used.stream()
                                     .noneMatch(
                                             head -> head.end() == request.end() || sharesStep(request, head, others));
-            long closingNanos = Math.min(overdueNanos(request), world.clock.nanos() - seenNanos(request));
+            if (IntStream.range(0, ends.size()).anyMatch(isStalled)) {
+                stalledNanos = world.clock.nanos();
+            }
+            long closingNanos =
+                    Math.min(overdueNanos(request), world.clock.nanos() - Math.max(seenNanos(request), stalledNanos));
             checkState(
                     isCutOff() || closingNanos <= VERDICT_BOUNDS * boundNanos,
                     "%s has had no verdict for %s times %s",
