@@ -26,6 +26,12 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 
 | Way in | Advertised addresses | A leader is | p50 | Longest wait |
 |---|---|---|---|---|
-RUNS
+| A forwarded port | Refuse | Killed | 35 ms | 0.6 s |
+| A load balancer | Silent | Killed | 10 ms | 4.6 s |
+| The same, asking for a relay at once | Silent | Killed | 19 ms | 4.9 s |
+| The same | Refuse | Paused | 109 ms | 12.3 s |
+
+After these, a redirect also leads straight back to the balancer, and dials of the leader back off to 30 s. The last row is a known issue: a connection that has sent a large request keeps its 10 s of patience.
+An item of 2 MB crossed 80 KB/s and a relay once, each way and in each language.
 
 The most that a relay can carry has not been measured.
