@@ -7,13 +7,13 @@ fell to 45 puts a second. `delay`, `join` and `jobs` are the answer; [the langua
 
 A keyed buffer lies whole on one shard. Each of its inputs and outputs is an ordinary buffer's end over an ordinary chunked queue,
 so rounds, loans and the automaton need no new kind of end. Behind them are a private queue, a table of rows and a logged clock
-(`KeyedStore`). A `Kind`, in one file, moves items between those by four effects. Followers apply the effects and know no kind,
+(`KeyedStore`). A `Kind`, in one file, moves items between those by a few effects. Followers apply the effects and know no kind,
 so moves, changes and backups carry all three alike.
 
 | Kind | What is on disk | What is a row |
 |---|---|---|
 | `delay` | The items, and a mark for each 5 ms of them | Nothing |
-| `join` | Groups that wait at `out` or `late` | Each open group |
+| `join` | Groups that wait at `out` or `late`, and the items of older open ones | Each open group |
 | `jobs` | Waiting jobs, which stay in their inlet | Each job that has been offered, and the key of each that was looked past, up to 32,768 |
 
 - **Never early.** The clock goes on from its last logged value, at the pace of the leader's monotonic clock. It is logged every 250 ms
@@ -36,9 +36,9 @@ so moves, changes and backups carry all three alike.
 - `verify`'s search left 39 of 300 histories undecided, in 150 s. It now reads from the history which way each item left, and tries that first: 10 of 300 in 51 s, and later 8 of 1,000.
 - `why` followed an empty `join` to its first input, though another was missing. It now stops at a keyed buffer that holds anything, and says what.
 
-## Cost
+## The first costs
 
-`benchmarks/keyed`: three servers, items of 100 B, one client at each port. The figures are microseconds of the servers' processors for each item,
+With all rows in the heap: three servers, items of 100 B, one client at each port. The figures are microseconds of the servers' processors for each item,
 group or job, in the last two of three rounds. The machine was overloaded and the compiler still warming up, so only the ratios mean anything.
 
 | | 1,000 pending | 1,000,000 pending |
@@ -49,7 +49,57 @@ group or job, in the last two of three rounds. The machine was overloaded and th
 | `jobs` with keys, a put, a result and two takes | 90, 83 | 77, 68 |
 
 A heap of 2 GiB held 252,251 open groups, and then held their writers back. A million of 1 KB would need about 20 GiB.
-The remedy is to leave a group's first item in its inlet, as `jobs` does, and keep only its key in the row.
+
+## Rows on disk
+
+The same heap also [killed servers](growing-rows-kill-servers.md) when jobs gathered large errors. One mechanism serves both: the oldest rows' items move to the
+private queue, by an effect that carries no bytes, and that queue goes to disk like a backlog.
+
+| Option | Verdict |
+|---|---|
+| Leave a group's first item in its inlet, as `jobs` does | The first plan. It does nothing for errors or later partners, and one open group would send every item behind it to disk. |
+| Read whole chunks back | Partners come in any order, so each would read up to 4 MiB. Not built. |
+| Checksums for each item in the chunk's file | Every backlog would pay for them. The first read of a chunk now leaves an index in memory instead. |
+| Rows in a linked hash map | With about 260,000 leases in the heap, collections took 224 ms at the median. Rows now lie in one sorted array. That changed together with paging, so its own gain is unknown. |
+| Keys on disk too | A put would wait for a read before its step could be judged. So a group still counts 250 bytes, and a million need a heap of 4 GiB. |
+
+A wrong guess: the pager took the whole private queue for its own, and dropped a `delay`'s marks. The simulator caught it before it landed.
+
+## Logging an item once
+
+At 10,000 jobs of 1 KB a second, three servers wrote 145 MB/s, or 4.8 KB for each job and copy: the put, the row, the lease, the output and their takes.
+At 80,000 the disk saturated at 1.4 GB/s, and 58,000 completed. A record can now *recall* a value that every copy has, and *concatenate* texts and values.
+Neither is an effect, so moves, snapshots and the leader's own copy need not know of them. An effect that builds the output on each copy would have left the takes' bytes in the log.
+
+With that, paging, and a bound of 1,024 on each `bench` worker's jobs, the same run wrote 794 MB/s while it worked off its warm-up's backlog, and kept up.
+The three were not measured apart. An item that has been in a chunk is still logged again.
+
+## Rates
+
+`benchmarks/keyed`, on 12 cores of a machine whose load average was 47 to 115. Each is one run of 10 to 15 s, so the tails say little.
+
+| Load | Items a second | Put p99, ms | Delivery p99 | Servers' µs an item |
+|---|---|---|---|---|
+| `delay` of 100 ms | 100,132 | 71 | 220 | 34 |
+| `join` | 100,108 | 70 | 92 | 38 |
+| `jobs` | 79,996 | 100 | 221 | 54 |
+| PostgreSQL 18.6, just before it | 66,304 of 80,000 | 2,501 | 3,232 | |
+| `jobs` with keys | 79,911 | 123 | 214 | 61 |
+
+Another run of `jobs`, at a load of 128, fell 15 s behind during its warm-up.
+
+| µs an item | 1,000 pending | 1,000,000 pending |
+|---|---|---|
+| `delay` at 50,000 | 29 | 36 |
+| `join` at 30,000, closed in random order | 53 | 63 |
+| `jobs` at 20,000 | 145, still catching up | 127 |
+
+The `jobs` row is mostly compiling, after 14 s of warm-up. Its first two runs are left out: paced workers had let 1,000 grow to 60,000.
+
+## Checking under load
+
+The live check follows items by their routes, and gives up behind a `join` or `jobs`. Teaching it envelopes would have touched every audit, and `verify` shares them.
+`KeyedChecker` is apart, and sums up each buffer's inputs and outputs. `bench`'s workers are relays and not the library's `Worker`, so that each take and result is timed and recorded.
 
 ## Dead letters
 
@@ -60,15 +110,18 @@ Its id is its fingerprint, which no move or change alters.
 `dead retry` and `dead drop` are changes to the same connector, as `purge` is. The letter and its fifo may lie on three shards, and a change already
 moves items between shards exactly once. A step would not pause the connector, but it would need a second writer on every fifo, and a way to take from the middle of a queue.
 
+A change may rename a letter's buffer, or give its name to another. Rewriting letters would mean reading the disk, so a letter names its deployment,
+and the catalog keeps the renames for as long as there are letters.
+
 ## Expressions
 
 CEL's extensions are charged before they run (`CallCosts`). Charged afterwards, a constant `lists.range` in a loop ran for 54 s.
 
 ## What remains
 
-- No rate has been measured, since `bench` cannot drive a worker or a join yet.
-- Rows do not count towards `--max-bytes`, and `inspect` lists only those items of a keyed buffer that are in the heap.
 - `jobs` evaluates a key again, on the engine's thread, when its scan reaches the job.
-- `verify` checks that nothing is early, but not that nothing is late. `check` judges a `join` or `jobs` only by its wiring.
-- A letter from a cell or a keyed buffer cannot go back. Letters that have yet to cross to their port's shard are not listed.
-  The last MiB of retried letters stays in the catalog until the next change. The simulator does not retry letters.
+- `verify` checks that nothing is early, but not that nothing is late. It ran out of time on one history of 2,000 steps with two writers and five workers, since no
+  reader sees the order of the puts. `check` judges a `join` or `jobs` only by its wiring.
+- Leased jobs' errors go to disk even when that is down to its reserve.
+- Letters that have yet to cross to their port's shard are not listed. The last MiB of retried letters stays in the catalog until the next change.
+  The simulator does not retry letters.
