@@ -16,8 +16,8 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 
 - **Relays hid a hidden leader.** Clients stopped complaining once they were served, before the 2 s that demote. A relayed request now counts as a complaint.
 - **That would have demoted servers behind every forwarded port.** Only a client that dialled an advertised address counts, which `:authority` shows, and most peers must have such clients.
-- **A failover behind a load balancer took 4.6 s** if the advertised addresses were silent. A client whose connection happened to end at the leader had never been relayed, so it tried the
-  dead leader and then the new one, for a second each. Any client whose address is not its leader's own now asks for a relay at once.
+- **A failover behind a load balancer took 4.6 s** if the advertised addresses were silent. The guess was that a client tried the dead leader and then the new one, for a second each.
+  Any client whose address is not its leader's own now asks for a relay at once. That did not help, and the cause has not been found.
 - **A paused server behind a load balancer** leaves a client no second address to ask. It now dials again after 1 s of silence, but only once in 30 s, or a slow way would never carry anything.
 
 ## Runs
@@ -30,8 +30,10 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 | A load balancer | Silent | Killed | 10 ms | 4.6 s |
 | The same, asking for a relay at once | Silent | Killed | 19 ms | 4.9 s |
 | The same | Refuse | Paused | 109 ms | 12.3 s |
+| The same, going straight back to it after a redirect | Silent | Killed | 21 ms | 4.9 s |
+| A forwarded port | Silent | Paused | 10 ms | 1.0 s |
 
-After these, a redirect also leads straight back to the balancer, and dials of the leader back off to 30 s. The last row is a known issue: a connection that has sent a large request keeps its 10 s of patience.
+The 4.9 s are a known issue. So are the 12.3 s, probably since a connection that has sent a large request keeps its 10 s of patience.
 An item of 2 MB crossed 80 KB/s and a relay once, each way and in each language.
 
 The most that a relay can carry has not been measured.

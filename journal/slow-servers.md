@@ -88,6 +88,9 @@ so they would not show a small cost.
 | Runs 40 ms in 200 | 2.5 s | 4.3 s | 0.6 to 0.7 |
 | Hidden from clients | 2 s | 3.5 s | 0.2 to 0.4 |
 
+Thirty minutes of even overload **demoted one server**: `even_overload_demotes_nobody.py --seconds 1800`. It completed 19,895 of 20,000 puts a second, with a usual p99 of 182 ms and no violation.
+The demotion came after 25 minutes, while two more clusters and six clients ran on those two cores and two others. The server answered 868 ms late, and its peers 87 ms. The run has not been repeated on cores of its own.
+
 ## What remains
 
 - No slow server has been tried among more than three.
