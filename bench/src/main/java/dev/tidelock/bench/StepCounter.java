@@ -1,5 +1,7 @@
 package dev.tidelock.bench;
 
+import com.google.common.primitives.SignedBytes;
+
 /**
  * Counts distinct step ids to within about 0.4%, in 64 KiB that merge across entries and processes (HyperLogLog, with
  * Ertl's estimator).
@@ -8,8 +10,14 @@ package dev.tidelock.bench;
  */
 final class StepCounter {
     private static final int INDEX_BITS = 16;
+    private static final int WRITES_PER_FLOOR = 8192;
 
     private final byte[] registers = new byte[1 << INDEX_BITS];
+
+    /** No register is lower, so most steps need no look at theirs, which has seldom stayed in the cache. */
+    private int floor;
+
+    private int writes;
 
     void add(long step) {
         long hash = (step ^ (step >>> 30)) * 0xbf58476d1ce4e5b9L;
@@ -17,8 +25,11 @@ final class StepCounter {
         hash ^= hash >>> 31;
         int index = (int) hash & (registers.length - 1);
         int rank = Long.numberOfLeadingZeros(hash | registers.length) + 1;
-        if (rank > registers[index]) {
+        if (rank > floor && rank > registers[index]) {
             registers[index] = (byte) rank;
+            if (++writes % WRITES_PER_FLOOR == 0) {
+                floor = SignedBytes.min(registers);
+            }
         }
     }
 

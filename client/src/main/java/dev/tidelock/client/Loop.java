@@ -31,8 +31,9 @@ final class Loop {
             Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
 
     private static final String THREAD_NAME = "tidelock-client";
-    private static final int THREADS = Integer.getInteger(
-            "tidelock.client.threads", Math.min(8, Runtime.getRuntime().availableProcessors()));
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int THREADS =
+            Integer.getInteger("tidelock.client.threads", Math.min(CORES, Math.max(8, Math.min(16, CORES * 3 / 8))));
     private static final EventLoopGroup GROUP = new MultiThreadIoEventLoopGroup(
             THREADS,
             new DefaultThreadFactory(THREAD_NAME, true),

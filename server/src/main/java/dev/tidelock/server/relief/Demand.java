@@ -47,6 +47,10 @@ final class Demand {
         return lastAnswered;
     }
 
+    boolean hasTakesLeft() {
+        return lastAnswered < lastAsked;
+    }
+
     long bytesPerSecond() {
         return bytesPerSecond;
     }

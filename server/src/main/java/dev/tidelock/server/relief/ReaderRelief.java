@@ -120,7 +120,11 @@ public final class ReaderRelief {
             send(response);
         } else if (fed != null && completions.count() > 0 && completions.lowestSeq() >= firstFedSeq) {
             answeredAtNanos = nowNanos;
-            announced = false;
+            // A reader with no take left may hold up the very record that would tell its follower.
+            announced = !demand.hasTakesLeft();
+            if (announced) {
+                surroundings.announceCommits();
+            }
             fed.add(response, completions.highestSeq(), nowNanos);
             reportAwaitedDone();
         } else {

@@ -159,6 +159,15 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         assertThat(announcements).isOne();
     }
 
+    @Test
+    void followersAreToldAtOnceOfTheCommitOfAReadersLastTake() {
+        flow(1_000, HEAVY, 30);
+        while (answered < asked) {
+            relief.answer(item(++answered, HEAVY));
+        }
+        assertThat(announcements).isOne();
+    }
+
     private void flow(int millis, int itemBytes, int feedLagMillis) {
         for (long end = nowMillis + millis; nowMillis < end; ) {
             nowMillis += 10;
