@@ -27,6 +27,11 @@ public interface Leadership {
     /** Whether the shard is far {@link #behind}. Tasks are still accepted, but new work should be refused. */
     boolean full(PortName port);
 
+    /** Whether its records queue on their way to a majority, as they do when this server cannot send more. */
+    default boolean isBackedUp() {
+        return false;
+    }
+
     /** Runs {@code action}, on any thread, as soon as the shard is not {@link #behind} or the term has ended. */
     void whenRoom(PortName port, Runnable action);
 

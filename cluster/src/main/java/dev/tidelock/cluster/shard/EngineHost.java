@@ -233,6 +233,11 @@ public final class EngineHost implements Leadership {
         return inbox.full(port);
     }
 
+    @Override
+    public boolean isBackedUp() {
+        return turns.isBackedUp();
+    }
+
     boolean full() {
         return inbox.full();
     }

@@ -10,6 +10,7 @@ import dev.tidelock.replication.Group;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,6 +20,10 @@ final class Turns {
 
     /** A request of a few bytes can get this many. Past it, the engine takes no more input until a commit. */
     static final int MAX_UNTOLD_ANSWERS = 1 << 16;
+
+    // The log is backed up while it has so much uncommitted, and a commit takes so much longer than the fastest.
+    private static final long BACKED_UP_BYTES = 256 << 10;
+    private static final long BACKED_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private record Appended(Turn turn, int bytes, long atNanos) {}
 
@@ -36,6 +41,8 @@ final class Turns {
     private long gatheredAtNanos = Long.MAX_VALUE;
     private int uncommittedRecords;
     private long uncommittedBytes;
+    private long fastestCommitNanos = Long.MAX_VALUE;
+    private volatile boolean backedUp;
 
     /** Whether the engine may have work that is not in the inbox. */
     private boolean stirred = true;
@@ -73,6 +80,11 @@ final class Turns {
 
     long requestGapNanos() {
         return pacing.requestGapNanos();
+    }
+
+    /** Any thread may ask. */
+    boolean isBackedUp() {
+        return backedUp;
     }
 
     boolean hasRoom() {
@@ -146,8 +158,10 @@ final class Turns {
         boolean any = false;
         for (Appended appended; (appended = committed.poll()) != null; any = true) {
             uncommittedRecords--;
-            uncommittedBytes -= appended.bytes();
             long tookNanos = nowNanos() - appended.atNanos();
+            fastestCommitNanos = Math.min(fastestCommitNanos, tookNanos);
+            backedUp = uncommittedBytes >= BACKED_UP_BYTES && tookNanos - fastestCommitNanos >= BACKED_UP_NANOS;
+            uncommittedBytes -= appended.bytes();
             pacing.committed(tookNanos);
             tally.commitNanos.add(tookNanos);
             appended.turn().onCommit();

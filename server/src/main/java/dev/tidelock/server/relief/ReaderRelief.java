@@ -42,6 +42,9 @@ public final class ReaderRelief {
 
         void giveBack(boolean failed);
 
+        /** See {@link dev.tidelock.cluster.Leadership#isBackedUp}. */
+        boolean isBackedUp();
+
         void announceCommits();
 
         void lapsed();
@@ -154,6 +157,7 @@ public final class ReaderRelief {
             lapses = 0;
             restNanos = FIRST_REST_NANOS;
         }
+        fed.reviewExcuse(surroundings.isBackedUp(), nowNanos);
         if (fed.expire(nowNanos)) {
             lapses++;
             troubledAtNanos = nowNanos;

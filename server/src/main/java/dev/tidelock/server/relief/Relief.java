@@ -1,6 +1,7 @@
 package dev.tidelock.server.relief;
 
 import dev.tidelock.client.proto.Feed;
+import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Venue;
@@ -124,6 +125,12 @@ public final class Relief {
             if (copy != null) {
                 copy.announceCommits();
             }
+        }
+
+        @Override
+        public boolean isBackedUp() {
+            Leadership leadership = venue.leadership(shard);
+            return leadership != null && leadership.isBackedUp();
         }
 
         @Override

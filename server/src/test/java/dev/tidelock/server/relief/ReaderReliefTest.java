@@ -36,6 +36,7 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     private long asked;
     private long answered;
     private boolean reserved;
+    private boolean backedUp;
     private int announcements;
 
     @Test
@@ -168,6 +169,26 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
         assertThat(announcements).isOne();
     }
 
+    @Test
+    void aLateFeedIsKeptOnlyWhileTheLeaderIsBackedUp() {
+        backedUp = true;
+        flow(2_000, HEAVY, 400);
+        sent.clear();
+        flow(5_000, HEAVY, 400);
+        assertThat(sent).isEmpty();
+        backedUp = false;
+        flow(1_600, HEAVY, 400);
+        assertThat(reachedAtMillis).hasSize((int) answered);
+    }
+
+    @Test
+    void aLeaderThatIsBackedUpStillMakesUpForASilentFollower() {
+        backedUp = true;
+        flow(1_000, HEAVY, 30);
+        flow(5_000, HEAVY, SILENT);
+        assertEachItemReachedWithin(230);
+    }
+
     private void flow(int millis, int itemBytes, int feedLagMillis) {
         for (long end = nowMillis + millis; nowMillis < end; ) {
             nowMillis += 10;
@@ -234,6 +255,11 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     public void giveBack(boolean failed) {
         assertThat(reserved).isTrue();
         reserved = false;
+    }
+
+    @Override
+    public boolean isBackedUp() {
+        return backedUp;
     }
 
     @Override
