@@ -43,10 +43,13 @@ The host kept the first of those runs waiting for 45 s and the second for 18, so
 | The same, touched at start | p99 108: no better than the larger one untouched. It would cost each start seconds, and an idle laptop gigabytes. |
 | ZGC, touched at start | p99 22,544, with 29 µs a put in the kernel against 12. Its heap is shared memory, which probably had no huge pages. |
 | The JVM's usual inlining | p99 19,792. It fell 10 s behind during the warm-up. |
-| The balancer weighing engines by their measured time ([patch](attempts/measured-engines.patch)) | p99 140 against 130. The five busiest engines were at 66 to 77%, against 61 to 82%. Its estimate is a third of the true time, so this is worth another try once steps are cheaper. |
+| The balancer weighing engines by their measured time | p99 140 against 130. The five busiest engines were at 66 to 77%, against 61 to 82%. Its estimate is a third of the true time, and it was [kept later](limits-of-one-machine.md). |
 
-## What limits it now
+## What limited it next
 
 At 320 to 400 the busiest engines run for 80 to 88% of the time, and their hottest connectors fall behind, while a third of the machine is idle. A put costs the engines 15 µs, and
 the servers allocate 13.7 KB and write 3.8 KB for it. Of an engine's time, finding steps is 21% (7 points parse items), applying and logging their uses 21%, and rounds about 17%.
 Some seconds have a p99 of 200 to 550 with no long pause, move or burst of compiling. The disk is a suspect, since it takes 1.2 GB/s of at most 1.8.
+
+The 3.8 KB and that suspicion were [both wrong](limits-of-one-machine.md). At 240, in turn, 0.3.0 had p99s of 202 (a busy host), 103 and 175, and eda9b31 had 2,474 and 75 (both busy) and 203.
+`benchmarks/backup 60000` then had a longest wait of 444 during a backup, and of 545 without one.
