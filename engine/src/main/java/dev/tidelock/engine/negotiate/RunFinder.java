@@ -56,10 +56,11 @@ final class RunFinder {
                 return 1;
             } else if (inRound && end.kind().sink() && end.piece.isOwn()) {
                 steps = Math.min(steps, end.roomInARow());
-            } else if (!inRound && end instanceof OwnEnd own && (end.kind().sink() || !view.automaton.hasJoins())) {
+            } else if (!inRound && end instanceof OwnEnd own) {
                 // With a join, the item that a step uncovers at one writer could enable a rival before the next
                 // writer's turn.
-                steps = Math.min(steps, own.stepsInTurn());
+                boolean mayEnableRival = end.kind().source() && end.freeLanes > 1 && view.automaton.hasJoins();
+                steps = mayEnableRival ? 1 : Math.min(steps, own.stepsInTurn());
             } else {
                 steps = Math.min(steps, lane == null ? 1 : lane.freeInARow());
             }

@@ -86,9 +86,13 @@ class RunsTest {
         assertThat(cluster.count("split_prepares")).isPositive();
     }
 
-    @Test
-    void runsOutOfChunksLogEachReadersItemsAsReferences() throws IOException {
-        SmallChunks disk = new SmallChunks("(in, out) { fifo<100000>(in, out) }", "in=0 out=0");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        (in, out) { fifo<100000>(in, out) }                                   | in=0 out=0
+        (in, b, out) { fifo<100000>(in, out) transformer<"[value]">(b, out) } | in=0 b=0 out=0
+        """)
+    void runsOutOfChunksLogEachReadersItemsAsReferences(String definition, String placement) throws IOException {
+        SmallChunks disk = new SmallChunks(definition, placement);
         List<Value> items = LongStream.range(0, 3000)
                 .mapToObj(number -> Value.json("\"%0200d\"".formatted(number)))
                 .toList();
