@@ -29,6 +29,11 @@ The first fix counted such a writer's reason as a blocked reader, and so let mor
 In seed 995019 a lost put and an unrelated take shared a step. A spout's firing was allowed alone, and was not run since no take was known. `Stalemate` then joined it
 with the loss, and a take came. It now joins firings only if none is allowed alone.
 
+## A take that was logged wrongly
+
+In seed 98947 a run of steps went past the end of a buffer's chunk, and logged takes of items that the chunk lacks. A repeat could not have been answered.
+Runs ended with the chunk only in regions with no join. They now do in all.
+
 ## The bound was broken
 
 | Timed seed | Cause | Rule now |
