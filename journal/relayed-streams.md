@@ -17,7 +17,8 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 - **Relays hid a hidden leader.** Clients stopped complaining once they were served, before the 2 s that demote. A relayed request now counts as a complaint.
 - **That would have demoted servers behind every forwarded port.** Only a client that dialled an advertised address counts, which `:authority` shows, and most peers must have such clients.
 - **A failover behind a load balancer took 4.6 s** if the advertised addresses were silent. The guess was that a client tried the dead leader and then the new one, for a second each.
-  Any client whose address is not its leader's own now asks for a relay at once. That did not help, and the cause has not been found.
+  Any client whose address is not its leader's own now asks for a relay at once. That did not help. A trace showed why: `bench` also gives its clients the servers' own addresses. When the balancer's
+  connection broke, they asked one of those in its place. They now ask both.
 - **A paused server behind a load balancer** leaves a client no second address to ask. It now dials again after 1 s of silence, but only once in 30 s, or a slow way would never carry anything.
 
 ## Runs
@@ -31,9 +32,10 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 | The same, asking for a relay at once | Silent | Killed | 19 ms | 4.9 s |
 | The same | Refuse | Paused | 109 ms | 12.3 s |
 | The same, going straight back to it after a redirect | Silent | Killed | 21 ms | 4.9 s |
+| The same, asking it again though it has failed | Silent | Killed | 19 ms | 1.2 s |
 | A forwarded port | Silent | Paused | 10 ms | 1.0 s |
 
-The 4.9 s are a known issue. So are the 12.3 s, probably since a connection that has sent a large request keeps its 10 s of patience.
+The 12.3 s are a known issue, probably since a connection that has sent a large request keeps its 10 s of patience.
 An item of 2 MB crossed 80 KB/s and a relay once, each way and in each language.
 
 The most that a relay can carry has not been measured.

@@ -37,7 +37,7 @@ export class Detour {
 
   /** For an opening there. Behind a load balancer, a search that first tried the leader would take seconds. */
   unreachableLeader(address: string): string {
-    return this.#indirect && address === this.gateway() ? ANY_LEADER : this.#unreachable;
+    return this.#indirect && this.gateways().includes(address) ? ANY_LEADER : this.#unreachable;
   }
 
   /** Whether a search should ask the gateway too, since the copies' own addresses may lead nowhere. */
@@ -56,9 +56,10 @@ export class Detour {
     return true;
   }
 
-  gateway(): string {
-    const candidates = [this.#gateway, ...this.#servers.settings.addresses];
-    return candidates.find((address) => !this.#servers.isTroubled(address)) ?? this.#gateway;
+  /** One that has failed is still asked, beside another, since a load balancer outlives the server behind it. */
+  gateways(): string[] {
+    const other = this.#servers.settings.addresses.find((given) => !this.#servers.isTroubled(given));
+    return other !== undefined && this.#servers.isTroubled(this.#gateway) ? [this.#gateway, other] : [this.#gateway];
   }
 
   /** Returns whether that leader is not worth waiting for. */

@@ -190,7 +190,9 @@ export class Link {
       this.#listener.end(new TidelockError("BAD_REQUEST", "the client name has half of a surrogate pair"));
       return;
     }
-    if (this.#detour.isNeeded()) this.#ask(this.#detour.gateway());
+    if (this.#detour.isNeeded()) {
+      for (const gateway of this.#detour.gateways()) this.#ask(gateway);
+    }
     if (this.#lostLeader !== "") {
       for (const address of this.#copies) {
         if (!this.#servers.isTroubled(address)) this.#ask(address);
@@ -236,7 +238,8 @@ export class Link {
 
   /** If that is the leader, the server that named it is asked again at once, now to relay. */
   #missed(address: string): void {
-    if (this.#detour.missed(address)) this.#askAgain(this.#detour.gateway());
+    if (!this.#detour.missed(address)) return;
+    for (const gateway of this.#detour.gateways()) this.#askAgain(gateway);
   }
 
   #askAgain(address: string): void {

@@ -33,7 +33,7 @@ class Detour:
 
     def unreachable_leader(self, address: str) -> str:
         """For an opening there. Behind a load balancer, a search that first tried the leader would take seconds."""
-        return _ANY_LEADER if self._indirect and address == self.gateway() else self._unreachable
+        return _ANY_LEADER if self._indirect and address in self.gateways() else self._unreachable
 
     def is_needed(self) -> bool:
         """Whether a search should ask the gateway too, since the copies' own addresses may lead nowhere."""
@@ -48,9 +48,10 @@ class Detour:
         self._redial_at = time.monotonic() + _REDIAL_SECONDS
         return True
 
-    def gateway(self) -> str:
-        candidates = self._gateway, *self._servers.options.addresses
-        return next((address for address in candidates if not self._servers.is_troubled(address)), self._gateway)
+    def gateways(self) -> list[str]:
+        """One that has failed is still asked, beside another, since a load balancer outlives the server behind it."""
+        others = [given for given in self._servers.options.addresses if not self._servers.is_troubled(given)]
+        return [self._gateway, *others[:1]] if self._servers.is_troubled(self._gateway) else [self._gateway]
 
     def redirected(self, address: str, leader: str) -> bool:
         """Returns whether that leader is not worth waiting for."""

@@ -149,7 +149,8 @@ class Link:
     def ask_next(self) -> None:
         """Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved."""
         if self._detour.is_needed():
-            self._ask(self._detour.gateway())
+            for gateway in self._detour.gateways():
+                self._ask(gateway)
         if self._opening.lost_leader:
             for address in self._copies:
                 if not self._servers.is_troubled(address):
@@ -223,7 +224,8 @@ class Link:
     def _missed(self, address: str) -> None:
         """If that is the leader, the server that named it is asked again at once, now to relay."""
         if self._detour.missed(address):
-            self._ask_again(self._detour.gateway())
+            for gateway in self._detour.gateways():
+                self._ask_again(gateway)
 
     def _ask_again(self, address: str) -> None:
         self._asked.discard(address)

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.tidelock.client.proto.Opened;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Decides when a {@link Link} asks a server to relay its stream, and when it goes back to the leader. Owned by the
@@ -49,10 +50,10 @@ final class Detour {
 
     /** For an opening there. Behind a load balancer, a search that first tried the leader would take seconds. */
     String unreachableLeader(String address) {
-        return indirect && address.equals(gateway()) ? ANY_LEADER : unreachable;
+        return indirect && gateways().contains(address) ? ANY_LEADER : unreachable;
     }
 
-    /** Whether a search should ask the {@link #gateway} too, since the copies' own addresses may lead nowhere. */
+    /** Whether a search should ask the {@link #gateways} too, since the copies' own addresses may lead nowhere. */
     boolean isNeeded() {
         return indirect || !unreachable.isEmpty();
     }
@@ -72,13 +73,12 @@ final class Detour {
         return true;
     }
 
-    String gateway() {
-        return servers.isTroubled(gateway)
-                ? servers.options().addresses().stream()
-                        .filter(given -> !servers.isTroubled(given))
-                        .findFirst()
-                        .orElse(gateway)
-                : gateway;
+    /** One that has failed is still asked, beside another, since a load balancer outlives the server behind it. */
+    List<String> gateways() {
+        Stream<String> other = servers.options().addresses().stream()
+                .filter(given -> servers.isTroubled(gateway) && !servers.isTroubled(given))
+                .limit(1);
+        return Stream.concat(Stream.of(gateway), other).toList();
     }
 
     /** Returns whether that leader is not worth waiting for. */

@@ -256,7 +256,7 @@ final class Link {
     private void askNext(boolean retries) {
         int round = rounds++;
         if (detour.isNeeded()) {
-            ask(detour.gateway());
+            detour.gateways().forEach(this::ask);
         }
         if (copies.isEmpty()) {
             askOneOf(servers.healthiestFirst(), round);
@@ -286,7 +286,7 @@ final class Link {
     /** If that is the leader, the server that named it is asked again at once, now to relay. */
     private void missed(String address) {
         if (detour.missed(address)) {
-            askAgain(detour.gateway());
+            detour.gateways().forEach(this::askAgain);
         }
     }
 
