@@ -24,10 +24,10 @@ public interface LocalCopy {
      */
     record Reader(String connector, String port, String client, long firstSeq, long position) {}
 
-    /** Called on the thread that applies records. When it has no room, it is asked again after the next record. */
+    /** Called by one thread at a time, mostly the one that applies records. */
     interface Sink extends KeptTakes.Sink {
-        /** Follows the takes of each record. */
-        void flush();
+        /** Follows the takes of each record. If it lacked room for some, it runs {@code askAgain} once it has room. That does not block. */
+        void flush(Runnable askAgain);
 
         /** This copy can give no more: it leads, has been given a snapshot, or does not have the reader. */
         void ended();

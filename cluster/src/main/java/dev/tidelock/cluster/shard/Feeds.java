@@ -35,8 +35,8 @@ final class Feeds {
     }
 
     /** To be called after each record, since the next may let the shard forget its outcomes. */
-    void serve(ShardState state) {
-        open.forEach(feed -> feed.serve(state));
+    void serve(ShardState state, Runnable askAgain) {
+        open.forEach(feed -> feed.serve(state, askAgain));
     }
 
     void endAll() {
@@ -55,7 +55,7 @@ final class Feeds {
             nextSeq = reader.firstSeq();
         }
 
-        void serve(ShardState state) {
+        void serve(ShardState state, Runnable askAgain) {
             if (takes == null) {
                 if (position.getAsLong() < reader.position()) {
                     return;
@@ -66,7 +66,7 @@ final class Feeds {
                 end();
             } else {
                 nextSeq = takes.read(nextSeq, sink);
-                sink.flush();
+                sink.flush(askAgain);
                 if (nextSeq == KeptTakes.ON_DISK) {
                     end();
                 }

@@ -210,10 +210,14 @@ final class ShardMachine implements StateMachine {
             case LOAD_RECORD -> applyPiece(Load.Piece.read(record));
             default -> throw new IllegalStateException("a record of kind " + kind + " needs a later release");
         }
-        if (feeds.anyOpen()) {
-            feeds.serve(current());
-        }
+        serveFeeds();
         installs = state.installs();
+    }
+
+    private synchronized void serveFeeds() {
+        if (feeds.anyOpen()) {
+            feeds.serve(current(), () -> Thread.startVirtualThread(this::serveFeeds));
+        }
     }
 
     private void applyPiece(Load.Piece piece) {

@@ -28,6 +28,8 @@ public final class FeedSession implements LocalCopy.Sink {
     private Completions gathered = new Completions();
     private @Nullable Future<?> sending;
     private boolean hurried;
+    private @Nullable Runnable askAgain;
+    private boolean cutShort;
 
     // These belong to the stream's thread.
     private boolean blocked;
@@ -57,7 +59,8 @@ public final class FeedSession implements LocalCopy.Sink {
 
     @Override
     public synchronized boolean hasRoom() {
-        return gathered.mostBytes() <= Completions.RESPONSE_BYTES;
+        cutShort = gathered.mostBytes() > Completions.RESPONSE_BYTES;
+        return !cutShort;
     }
 
     @Override
@@ -66,7 +69,9 @@ public final class FeedSession implements LocalCopy.Sink {
     }
 
     @Override
-    public synchronized void flush() {
+    public synchronized void flush(Runnable again) {
+        askAgain = again;
+        resumeIfEmpty();
         if (gathered.mostBytes() >= Completions.GATHERED_BYTES && !hurried) {
             hurried = true;
             thread.execute(this::send);
@@ -100,6 +105,15 @@ public final class FeedSession implements LocalCopy.Sink {
         gathered = gathered.next();
         sending = null;
         hurried = false;
+        resumeIfEmpty();
         return due;
+    }
+
+    /** The next record may be waiting for this very reader. */
+    private void resumeIfEmpty() {
+        if (cutShort && gathered.count() == 0 && askAgain != null) {
+            cutShort = false;
+            askAgain.run();
+        }
     }
 }
