@@ -7,7 +7,7 @@ import shutil
 
 import volumes
 from cluster import Cluster, Verdict, run
-from long_queue import keep_takes
+from long_queue import keep_takes, large_item
 
 
 def case() -> Verdict:
@@ -18,7 +18,8 @@ def case() -> Verdict:
         c.churn(c.queue_on(0), 100)
         if "No space left" in c.servers[1].log.read_text():
             return False, f"the disk filled up; {figure}"
-        return c.take("q/out", "reader", kept + 2, done=kept + 1).ok, figure
+        held_back = c.take("q/out", "reader", kept + 1, done=kept)
+        return held_back.ok and held_back.body["value"] == large_item(kept + 1), figure
 
 
 if __name__ == "__main__":

@@ -96,7 +96,7 @@ def large_item(seq: int) -> str:
 
 
 def keep_takes(cluster: Cluster, queue: str, most: int, via: int = 0) -> int:
-    """Passes items of 1 MB to the client `reader`, which never says done. Gives how many came before a refusal."""
+    """Passes items of 1 MB to the client `reader`, which never says done. Gives how many came before one waited."""
     for seq in range(1, most + 1):
         cluster.put(f"{queue}/in", "writer", seq, large_item(seq), via, done=seq - 1).check()
         if not cluster.take(f"{queue}/out", "reader", seq, via, timeoutMs=10_000).ok:
