@@ -53,3 +53,9 @@ A restore is not quite a power cut. These would have gone wrong:
 | A saved take of a dead session would get the first new items. | Saved requests are withdrawn. |
 
 Refusing deploys after an interrupted restore was chosen over letting a deploy cancel it. A service that deploys as it starts would otherwise run on empty buffers.
+
+## A tail that is sealed between two backups
+
+`backup_survives_its_server` sent 1.3 MB in most runs and 3.9 MB in some. The failover in that script was blamed at first. But a backlog's tail is saved as records, and is sent again as a chunk once it is sealed.
+At 60 MB, chunks had grown to 3 MiB, and the script's last 1 MB could complete one. That fits the figure, though it was not caught again. Chunks now grow to a 64th of the backlog instead of a 16th, which costs a large backlog 90 more chunks, or 35 KB of heap.
+A backup still sends up to one chunk again for each backlog. Rebuilding it from the folder's older records would avoid that, but the command would have to decode snapshots.

@@ -28,8 +28,8 @@ final class Pager {
 
     private static final int MOST_WRITES = 4;
 
-    /** Chunks grow with the backlog, so that the many short backlogs keep short tails. */
-    private static final int CHUNKS_FOR_EACH_GROWTH = 16;
+    /** Chunks grow with the backlog, so that the tail stays a small part of it. The tail is in the heap and in each snapshot, and a backup that has it is sent it again once it is sealed. */
+    private static final int CHUNKS_FOR_EACH_GROWTH = 64;
 
     /** Loose items that the host is writing. */
     private static final class Write {

@@ -204,7 +204,7 @@ class BacklogTest {
         disk.run(3000, () -> out.keepOpen(50));
 
         assertThat(out.taken).isEqualTo(items);
-        assertThat(chunks).isBetween(130L, 180L);
+        assertThat(chunks).isBetween(220L, 270L);
         assertThat(disk.cluster.count("chunks_loaded")).isBetween(chunks, chunks + 4);
     }
 
