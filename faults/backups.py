@@ -79,15 +79,23 @@ class BackedUp(ByHand):
         for server in servers:
             self.launch(server, SEEDS, "--machine", f"m{server}")
 
-    def grow_around_queue(self) -> None:
-        """Grows from three servers to six, so that s4's shard is on s4, s5 and s6. Its queue q gets items 1 to 3."""
-        self.launch_apart(SEEDS)
+    def launch_at_own_site(self, server: int) -> None:
+        self.launch(server, SEEDS, "--machine", f"m{server}", site="abcdef"[server])
+
+    def grow_to_six(self, launch: Callable[[int], None]) -> None:
+        """Grows from three servers to six, so that s4's shard is on s4, s5 and s6."""
+        for server in SEEDS:
+            launch(server)
         require(self.becomes_healthy(3), self.waits())
         self.servers += self.servers
         for server in reversed(LATER):
-            self.launch_apart([server])
+            launch(server)
             require(until(lambda: len(self.status()["servers"]) == 9 - server, 30), "it did not join")
         require(self.becomes_healthy(6), self.waits())
+
+    def grow_around_queue(self) -> None:
+        """Grows to six servers. The queue q, on s4's shard, gets items 1 to 3."""
+        self.grow_to_six(lambda server: self.launch_apart([server]))
         self.deploy("q", QUEUE)
         self.call("move", {"connector": "q", "to": "s4"}).check()
         holders = sorted(self.fragment("q")["copies"])

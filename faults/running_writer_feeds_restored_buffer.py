@@ -8,7 +8,7 @@ With `--way blocks` the files do not look like copies, so that only the neighbou
 
 import time
 
-from backups import LATER, SEEDS, BackedUp
+from backups import BackedUp
 from cluster import QUEUE, Verdict, options, require, run, say, until
 from sites import Client, pins
 
@@ -18,18 +18,7 @@ PUTS = 50
 def case() -> Verdict:
     args = options(control=False, way=("backup", "blocks", "older", "recover"))
     with BackedUp(heap="256m") as c:
-
-        def launch(server: int) -> None:
-            c.launch(server, SEEDS, "--machine", f"m{server}", site="abcdef"[server])
-
-        for server in SEEDS:
-            launch(server)
-        require(c.becomes_healthy(3), c.waits())
-        c.servers += c.servers
-        for server in reversed(LATER):
-            launch(server)
-            require(until(lambda: len(c.status()["servers"]) == 9 - server, 30), "it did not join")
-        require(c.becomes_healthy(6), c.waits())
+        c.grow_to_six(c.launch_at_own_site)
         c.back_up("older")
         c.deploy("q", QUEUE, pins(a="in", d="out"))
         writing, reading = c.fragment("q", "in"), c.fragment("q", "out")
@@ -52,7 +41,7 @@ def case() -> Verdict:
                     c.put_back(args.way.replace("blocks", "backup"), server, f"groups/shard-{reading['shard']}")
                 if args.way == "blocks":
                     c.reseal(server)
-                launch(server)
+                c.launch_at_own_site(server)
             require(args.control or until(c.recover_stopped, 60), c.waits())
         whole = args.control or args.way in ("backup", "blocks")
         require(until(lambda: c.healthy() if whole else " q" in "".join(c.waits()), 60), c.waits())

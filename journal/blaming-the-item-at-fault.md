@@ -28,8 +28,10 @@ refusals for one dead letter is a choice and not a measurement. It applies only 
 cluster sees the same in both.
 
 What can be known is whether the item blocks anything. If the put fails with every item behind it too, the buffer has room, and nothing else feeds that operand, setting it aside helps nobody. Such a put no longer counts, so
-50 bad puts cost a pool of three nothing, where they cost all three. A good item that arrives later suits the put, and the count then runs. A lone item and a full buffer still go by the count, since a good one may be waiting
-where the step cannot see it.
+50 bad puts cost a pool of three nothing, where they cost all three. A good item that arrives later suits the put, and the count then runs. 
+
+A lone item, a full buffer and a pool of over 256 still went by the count, so ten bad puts cost a good item. Now the items that wait at the buffer's writing end are tried too, with the last put that gave up there, since a writer
+that polls may never wait at the right moment. Of a long buffer, the next 256 and the newest are tried: once its producer is mended, the newest is good. The count remains where those items are on disk or another shard, or pass an expression or a merger.
 
 **A running total is never a suspect beside an item.** Emptying it would silently start it again.
 

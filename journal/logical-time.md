@@ -26,7 +26,18 @@ Old stamps are just large times, so they read unchanged. All three scripts pass,
 out of order too. In all 16 the reader's fragment was not the root and had a writer of its own, so the order rested on reservations. Takes 1.5 s apart left 3 of 200, which also fail with no fault.
 That is a known issue, in `OrderTest`. The test now keeps the reader at the root, and 1,000 seeds pass.
 
-**Left.** Requests saved at parts that restarted out of touch have no knowable order. If a whole connector has lost its leaders, a saved request can look younger than an unsaved rival until it is
-repeated, or for good in a cut region if it was sent behind another. Putting all saved requests first would only wrong the older unsaved ones. Logging those's places would be exact, at a write for each that waits.
+**Left.** Requests saved at parts that restarted out of touch have no knowable order. 
+
+**Unsaved rivals.** If a whole connector had lost its leaders, a saved request looked younger than an unsaved rival until it was repeated. So `Place` now logs the place of an unsaved request too, in regions where a saved one can be its rival.
+A repeat without a logged place came after all that have one, and moves the time on until that holds. This replaced the second and fourth rules above.
+
+| Option | Verdict |
+|---|---|
+| Put all saved requests first | It wrongs the older unsaved ones. |
+| Hold unplaced repeats just behind the restored ones | They tie, and lose their order among themselves. |
+| Log each place at once | A write for each turn of a busy client, and one before each round across a cut. After 50 ms, only clients that really wait cause one. |
+| Remember the oldest unplaced repeat for good | Tried: 17 of 200 seeds failed, since a neighbour's later failover restored requests that had come after it. It is kept only until all neighbours are heard. |
+
+A wrong guess was that the place would simply be there. A client that has settled nothing was erased at the failover, with its place. It now stays for a lease.
 
 **Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngineOrReplication`.

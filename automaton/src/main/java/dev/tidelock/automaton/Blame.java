@@ -74,9 +74,9 @@ final class Blame {
     private boolean blocksNothing(Evaluation failed, int end) {
         Value item = flow.item(end);
         List<Value> behind =
-                flow.view instanceof View.Actual actual ? actual.ends().itemsBehind(end) : List.of();
-        return !behind.isEmpty()
-                && failed.arguments().stream().anyMatch(argument -> argument == item)
+                flow.view instanceof View.Actual actual ? actual.ends().itemsBehind(end) : null;
+        return behind != null
+                && (behind.isEmpty() || failed.arguments().stream().anyMatch(argument -> argument == item))
                 && behind.stream()
                         .noneMatch(next -> succeeds(
                                 failed.expression(),

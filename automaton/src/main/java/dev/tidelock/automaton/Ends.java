@@ -80,11 +80,11 @@ public interface Ends {
     Value item(int end, int choice);
 
     /**
-     * The items behind a ready buffer's first, if they are all at hand and another could join them. Otherwise none. It is read
-     * only after an expression has failed.
+     * The items that a ready buffer's first keeps waiting, in the buffer or before it. Of very many, it gives the next ones and the
+     * newest. Null if they cannot be seen. It is read only after an expression has failed.
      */
-    default List<Value> itemsBehind(int end) {
-        return List.of();
+    default @Nullable List<Value> itemsBehind(int end) {
+        return null;
     }
 
     /** The content of a ready cell; null if it is empty. */

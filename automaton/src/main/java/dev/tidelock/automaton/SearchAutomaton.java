@@ -395,7 +395,7 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
-        public List<Value> itemsBehind(int end) {
+        public @Nullable List<Value> itemsBehind(int end) {
             return ends.itemsBehind(end);
         }
 

@@ -110,6 +110,9 @@ public interface Admin {
      */
     void noteStopped(int shard);
 
+    /** Hears the {@link KnownRevisions} of a copy whose shard runs no engine. */
+    void hearRevisions(ByteString known);
+
     /** That shard has lost its part of the connector, whose buffers that lead there take no more items. */
     void noteLost(int shard, String connector);
 

@@ -21,6 +21,8 @@ public interface ShardState {
 
     List<StoredPart> parts();
 
+    KnownRevisions knownRevisions();
+
     /** Roughly what its items, outcomes and clients take of the heap. It visits every client. */
     long heapBytes();
 

@@ -2,6 +2,8 @@ package dev.tidelock.replication;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +39,9 @@ public interface Group extends Appender, AutoCloseable {
         CompletableFuture<StateMachine.Snapshot> release();
     }
 
+    /** The state machine's records in a stretch of the log. */
+    record Records(long lastIndex, List<ByteBuffer> records) {}
+
     String id();
 
     /** The server that this copy takes for the leader. Cheap, and never blocks. */
@@ -66,6 +71,12 @@ public interface Group extends Appender, AutoCloseable {
      * Groups whose holds overlap give states of one instant. The future completes on the loop, so do not block it.
      */
     CompletableFuture<Hold> holdCommits(Duration longest);
+
+    /**
+     * Reads some of what this copy has saved after that index and not applied, which may never commit. The last index is the given one
+     * if there is no more. The future never completes if the copy stops meanwhile.
+     */
+    CompletableFuture<Records> readUnapplied(long afterIndex);
 
     /** While the disk is short of space, the copy takes snapshots sooner, and keeps no log behind them. */
     void setShortOfSpace(boolean isShort);

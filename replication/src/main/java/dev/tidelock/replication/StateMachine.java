@@ -50,9 +50,9 @@ public interface StateMachine {
      * The same, with what came before.
      *
      * @param vacantSinceNanos the time on the loop's clock at which this copy last heard another leader, if it ever has
-     * @param afterRestarts whether most copies have restarted since. If their disks were rolled back, no copy can tell.
+     * @param restartTerm the first term after most copies last restarted, or 0. If their disks were rolled back, no copy can tell.
      */
-    default void becameLeader(long term, OptionalLong vacantSinceNanos, boolean afterRestarts) {
+    default void becameLeader(long term, OptionalLong vacantSinceNanos, long restartTerm) {
         becameLeader(term);
     }
 

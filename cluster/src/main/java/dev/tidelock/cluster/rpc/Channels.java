@@ -15,5 +15,7 @@ public final class Channels {
     /** Clients' requests and streams that another server passes on, so that no other call waits behind their values. */
     public static final int SERVICES = 6;
 
+    public static final int REVISIONS = 7;
+
     private Channels() {}
 }

@@ -86,6 +86,7 @@ public final class Copies {
                 tally,
                 duty,
                 recoveries,
+                new RevisionReports(transport, leaders, calls, this::host),
                 cleared);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
@@ -192,10 +193,14 @@ public final class Copies {
         return all().stream().flatMap(Copy::lastOrders).toList();
     }
 
-    /** Tells the shard's neighbours if it has stopped, or lacks parts. */
+    /** Tells the shard's neighbours what no engine can: that it has stopped or lacks parts, and what it knows of theirs. */
     void announceLosses(Catalog catalog, CopyReport report) {
         Copy copy = get(report.shard());
-        if (report.stop() != null && report.stop() != CopyReport.Stop.UNCLEARED) {
+        boolean stopped = report.stop() != null && report.stop() != CopyReport.Stop.UNCLEARED;
+        if (copy != null) {
+            context.revisions().review(catalog, copy, stopped);
+        }
+        if (stopped) {
             notices.send(catalog, report.shard(), LossNotices.WHOLE_SHARD);
         } else if (copy != null && copy.host() != null && report.waitingFor() != null) {
             copy.lost(catalog).forEach(connector -> notices.send(catalog, report.shard(), connector));

@@ -73,6 +73,7 @@ public final class Copy implements LocalCopy {
             Tally tally,
             CatalogDuty duty,
             Recoveries recoveries,
+            RevisionReports revisions,
             IntPredicate cleared) {}
 
     private final int shard;
@@ -205,6 +206,11 @@ public final class Copy implements LocalCopy {
     @Nullable
     String leader() {
         return started() ? group().leader().orElse(null) : null;
+    }
+
+    /** Whether it leads, and may not serve until the catalog's servers have confirmed its parts. */
+    boolean awaitsCatalog() {
+        return terms.waiting != null && !context.cleared().test(shard);
     }
 
     /** Whether this copy still leads although its engine has failed. */
@@ -444,12 +450,12 @@ public final class Copy implements LocalCopy {
         private volatile @Nullable EngineHost waiting;
 
         private final AtomicLong recovery = new AtomicLong();
-        private boolean afterRestarts;
+        private long restartTerm;
 
         @Override
         public synchronized void began(
                 long term,
-                boolean afterRestarts,
+                long restartTerm,
                 Engine engine,
                 Map<String, Long> fences,
                 Function<Turn, byte[]> records) {
@@ -457,7 +463,7 @@ public final class Copy implements LocalCopy {
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
-            this.afterRestarts = afterRestarts;
+            this.restartTerm = restartTerm;
             waiting = next;
             reviewService();
         }
@@ -485,8 +491,12 @@ public final class Copy implements LocalCopy {
             } else {
                 Strays.review(leader, holdings, catalog);
                 context.recoveries().record(leader, holdings, catalog);
+                boolean unchecked = !Recoveries.isChecked(holdings, restartTerm);
+                if (unchecked && openTerm == leader.term()) {
+                    Recoveries.logCheck(leader, holdings);
+                }
                 if (leader.equals(waiting)) {
-                    open(leader);
+                    open(leader, unchecked);
                     host = leader;
                     waiting = null;
                     elected(leader.term());
@@ -497,12 +507,12 @@ public final class Copy implements LocalCopy {
         }
 
         /** Copies that have restarted may have been rolled back, so the neighbours within reach are heard before any client. */
-        private void open(EngineHost leader) {
-            openTerm = afterRestarts ? 0 : leader.term();
-            if (afterRestarts) {
+        private void open(EngineHost leader, boolean unchecked) {
+            openTerm = unchecked ? 0 : leader.term();
+            if (unchecked) {
                 Deadline dialled = Deadline.after(DIAL_PATIENCE);
                 Deadline last = Deadline.after(NEIGHBOUR_PATIENCE);
-                IntPredicate mayAnswer = neighbour -> !dialled.passed() || (!last.passed() && reachesMostOf(neighbour));
+                IntPredicate mayAnswer = neighbour -> !dialled.passed() || (!last.passed() && maySayMore(leader, neighbour));
                 leader.submit(0, engine -> engine.admin().checkWithNeighbours(mayAnswer, () -> passed(leader)));
             }
         }
@@ -512,12 +522,17 @@ public final class Copy implements LocalCopy {
                 openTerm = leader.term();
                 // It wakes the clients that wait for a leader.
                 context.leaders().elected(shard, leader.term());
+                context.loop().execute(Copy.this::reviewService);
             }
         }
 
-        private boolean reachesMostOf(int neighbour) {
+        /** Whether the neighbour may yet elect a leader, or has a copy within reach that has not said what it knows. */
+        private boolean maySayMore(EngineHost leader, int neighbour) {
             List<String> copies = context.view().get().copies(neighbour);
-            return 2 * copies.stream().filter(context.frames()::isOutOfReach).count() < copies.size();
+            List<String> reached = copies.stream().filter(server -> !context.frames().isOutOfReach(server)).toList();
+            return !context.revisions().hasHeardStop(leader, neighbour)
+                    && (2 * reached.size() > copies.size()
+                            || !reached.stream().allMatch(server -> context.revisions().hasHeard(leader, neighbour, server)));
         }
 
         /** A deposed leader lacks its successor's orders too. Only one that commits after it has read the view is sure. */

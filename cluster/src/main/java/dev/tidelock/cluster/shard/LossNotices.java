@@ -30,13 +30,17 @@ final class LossNotices {
     }
 
     void send(Catalog catalog, int shard, String connector) {
-        ByteString name = ByteString.copyFromUtf8(connector);
+        tellNeighbours(transport, leaders, Channels.LOSSES, catalog, shard, ByteString.copyFromUtf8(connector));
+    }
+
+    /** Sends each neighbour's leader its own shard's id, the sender's, and the body. */
+    static void tellNeighbours(Transport transport, Leaders leaders, int channel, Catalog catalog, int shard, ByteString body) {
         for (int neighbour : Leaders.neighbours(catalog, shard)) {
             String server = leaders.bestGuess(neighbour);
             if (server != null) {
-                ByteBuffer message = ByteBuffer.allocate(2 * Integer.BYTES + name.size());
-                name.copyTo(message.putInt(neighbour).putInt(shard));
-                transport.send(server, Channels.LOSSES, message.array());
+                ByteBuffer message = ByteBuffer.allocate(2 * Integer.BYTES + body.size());
+                body.copyTo(message.putInt(neighbour).putInt(shard));
+                transport.send(server, channel, message.array());
             }
         }
     }

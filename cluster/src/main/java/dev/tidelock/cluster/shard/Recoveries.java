@@ -25,6 +25,9 @@ public final class Recoveries {
     /** With a connector's name. The fence is the least recovery that ends the stop. */
     private static final String STOPPED = "!stopped ";
 
+    /** The fence is the latest term whose leader has heard its neighbours after a restart, and found no rollback. */
+    private static final String CHECKED = "!checked";
+
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     public record Resumed(int shard, long recovery) {}
@@ -54,6 +57,17 @@ public final class Recoveries {
     /** From the engine's thread: the shard has lost records of the connector that it saved under that recovery. */
     static void logStop(EngineHost leader, String connector, long recovery) {
         var _ = leader.admits(STOPPED + connector, recovery + 1);
+    }
+
+    static boolean isChecked(ShardMachine.Holdings holdings, long restartTerm) {
+        return holdings.fence(CHECKED) >= restartTerm;
+    }
+
+    /** Spares later leaders the check. A shard that was never used stays so. */
+    static void logCheck(EngineHost leader, ShardMachine.Holdings holdings) {
+        if (!holdings.fences().isEmpty()) {
+            leader.submit(0, _ -> leader.admits(CHECKED, leader.term()));
+        }
     }
 
     /** The connector of a logged stop that no recovery has ended. */

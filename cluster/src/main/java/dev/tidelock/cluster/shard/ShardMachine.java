@@ -8,6 +8,7 @@ import dev.tidelock.automaton.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.StoredPart;
@@ -53,7 +54,7 @@ final class ShardMachine implements StateMachine {
         /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
         void began(
                 long term,
-                boolean afterRestarts,
+                long restartTerm,
                 Engine engine,
                 Map<String, Long> fences,
                 Function<Turn, byte[]> records);
@@ -167,6 +168,17 @@ final class ShardMachine implements StateMachine {
         return new Holdings(current().parts(), new HashMap<>(fences));
     }
 
+    synchronized KnownRevisions knownRevisions() {
+        return current().knownRevisions();
+    }
+
+    /** Adds what a record says that has not been applied. */
+    static void addTo(KnownRevisions known, ByteBuffer record) {
+        if (record.get() == ENGINE_RECORD) {
+            known.add(UnsafeByteOperations.unsafeWrap(record));
+        }
+    }
+
     synchronized long heapBytes() {
         return state.heapBytes();
     }
@@ -277,11 +289,11 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public void becameLeader(long term) {
-        becameLeader(term, OptionalLong.empty(), false);
+        becameLeader(term, OptionalLong.empty(), 0);
     }
 
     @Override
-    public synchronized void becameLeader(long term, OptionalLong vacantSinceNanos, boolean afterRestarts) {
+    public synchronized void becameLeader(long term, OptionalLong vacantSinceNanos, long restartTerm) {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
@@ -289,7 +301,7 @@ final class ShardMachine implements StateMachine {
         quarters = new HeapQuarters();
         Engine engine = current().lead(term, EngineHost.nowNanos(), quarters);
         vacantSinceNanos.ifPresent(engine::noteVacancy);
-        leading.began(term, afterRestarts, engine, fences, turn -> {
+        leading.began(term, restartTerm, engine, fences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());

@@ -210,7 +210,7 @@ class ShardMachineTest {
         @Override
         public void began(
                 long term,
-                boolean afterRestarts,
+                long restartTerm,
                 Engine engine,
                 Map<String, Long> fences,
                 Function<Turn, byte[]> records) {

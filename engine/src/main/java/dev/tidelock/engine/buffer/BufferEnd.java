@@ -220,18 +220,25 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
-    public List<Value> itemsBehind() {
-        long last = store.items().end();
-        if (kind() != End.Kind.POP
-                || lane.hasMore()
-                || last >= placesLimit()
-                || (twin != null && twin.isOverLimit())
-                || store.items().size() > MOST_ITEMS_TRIED) {
-            return List.of();
+    public @Nullable List<Value> itemsBehind() {
+        if (kind() != End.Kind.POP || lane.hasMore()) {
+            return null;
         }
-        return LongStream.range(Math.max(lane.cursor, lane.position()) + 1, last)
-                .mapToObj(lane::item)
-                .toList();
+        long second = Math.max(lane.cursor, lane.position()) + 1;
+        long end = store.items().end();
+        boolean full = end >= placesLimit() || (twin != null && twin.isOverLimit());
+        // A later item shows that the way in is open, so any that is yet to come will be seen here.
+        List<Value> outside = full || second >= end ? itemsKeptOut() : List.of();
+        long newest = Math.max(second + MOST_ITEMS_TRIED, end - 1);
+        LongStream tried = LongStream.concat(LongStream.range(second, end).limit(MOST_ITEMS_TRIED), LongStream.range(newest, end));
+        return outside == null ? null : Stream.concat(tried.mapToObj(lane::item), outside.stream()).toList();
+    }
+
+    private @Nullable List<Value> itemsKeptOut() {
+        if (twin == null || coupling != null) {
+            return null;
+        }
+        return twin.region.waitingItems(MOST_ITEMS_TRIED);
     }
 
     @Override

@@ -114,7 +114,7 @@ public final class Arrivals {
             case Effect.Await run
             when run.firstSeq() < part.ends().get(run.end()).ledger(run.lane()).nextSeq() -> null;
             case Effect.Since place
-            when part.ends().get(place.end()).ledger(place.lane()).savedTerms(place.seq()) == null -> null;
+            when part.ends().get(place.end()).ledger(place.lane()).nextSeq() != place.seq() -> null;
             case Effect.Orphan orphan
             when part.orphans().stream()
                     .anyMatch(

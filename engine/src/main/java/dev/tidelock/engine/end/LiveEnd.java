@@ -186,9 +186,9 @@ public abstract class LiveEnd {
         return uses > 0 ? heldContent : settledContent();
     }
 
-    /** For a buffer that has room and is all in this leader's heap, the free items but the first. Otherwise none. */
-    public List<Value> itemsBehind() {
-        return List.of();
+    /** See {@link dev.tidelock.automaton.Ends#itemsBehind}. */
+    public @Nullable List<Value> itemsBehind() {
+        return null;
     }
 
     /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */

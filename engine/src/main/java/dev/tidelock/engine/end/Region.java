@@ -16,6 +16,12 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
+import com.google.common.collect.Sets;
+import java.lang.ref.SoftReference;
+import java.util.Optional;
+import java.util.Set;
+import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -46,7 +52,10 @@ public abstract class Region {
 
     private final int firstEnd;
     private final boolean readsItems;
+    private final boolean fillsBuffers;
     private final Chore run;
+    private @Nullable Set<End.Kind> savingKinds;
+    private @Nullable SoftReference<Value> lastUnserved;
     private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
 
@@ -58,6 +67,7 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
+        this.fillsBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE);
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
@@ -128,6 +138,42 @@ public abstract class Region {
 
     public boolean isCut() {
         return !own.fragment.cuts().isEmpty();
+    }
+
+    /** Whether one of this fragment's ports of that kind saves its requests. */
+    public boolean savesAt(End.Kind kind) {
+        if (savingKinds == null) {
+            savingKinds = own.fragment.ends().stream()
+                    .filter(end -> end.kind().port() && part.store.savesAt(end.name()))
+                    .map(End::kind)
+                    .collect(Sets.toImmutableEnumSet());
+        }
+        return savingKinds.contains(kind);
+    }
+
+    /** A put has timed out or been withdrawn. */
+    public void noteUnserved(Value put) {
+        if (fillsBuffers) {
+            lastUnserved = new SoftReference<>(put);
+        }
+    }
+
+    /**
+     * What may be waiting to enter this region's buffers: each source's first item, and the last put that gave up. Null if that
+     * cannot be seen here, or if there is more of it than {@code most}.
+     */
+    public @Nullable List<Value> waitingItems(int most) {
+        if (isCut() || own.ends.size() > most) {
+            return null;
+        }
+        List<Value> items = new ArrayList<>(0);
+        Optional.ofNullable(lastUnserved).map(SoftReference::get).ifPresent(items::add);
+        for (LiveEnd end : own.ends) {
+            for (Lane lane = end.kind().source() ? end.first() : null; lane != null && items.size() <= most; lane = lane.next) {
+                items.add(lane.item(lane.cursor));
+            }
+        }
+        return items.size() > most || awaitsDisk() || (readsItems && !items.isEmpty()) ? null : items;
     }
 
     /** Whether an item's content can decide if it has a step. */

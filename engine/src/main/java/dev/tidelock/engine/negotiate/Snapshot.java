@@ -34,7 +34,7 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
-            List<Value> behind,
+            @Nullable List<Value> behind,
             @Nullable Value cell,
             int cellRoom) {}
 
@@ -104,7 +104,7 @@ final class Snapshot implements Ends {
     }
 
     @Override
-    public List<Value> itemsBehind(int end) {
+    public @Nullable List<Value> itemsBehind(int end) {
         return states.get(end).behind();
     }
 

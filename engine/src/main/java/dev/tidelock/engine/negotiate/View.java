@@ -166,7 +166,7 @@ final class View implements Ends {
     }
 
     @Override
-    public List<Value> itemsBehind(int end) {
+    public @Nullable List<Value> itemsBehind(int end) {
         return ends[end].itemsBehind();
     }
 

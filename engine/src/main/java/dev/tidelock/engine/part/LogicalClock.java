@@ -6,6 +6,8 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,13 +21,24 @@ public final class LogicalClock {
     /** Two parts would otherwise push each other ahead for ever, since each reading is later than the last. */
     private static final long LEAST_JUMP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** By so much a restored request stays ahead of one that came after it. Ages lose their messages' way as they cross shards. */
+    private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** Monotonic clocks drift apart by about the least jump in this time. */
     private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final LivePart part;
     private final Context context;
-    private final OptionalLong latestStamp;
     private final Chore report;
+    private final long firstTicket;
+    private final Set<Integer> heard = new HashSet<>(0);
+
+    /** The latest that this part or another had in its log when its leader took it up. */
+    private OptionalLong latestStamp;
+
+    /** When the oldest request was sent that has been repeated here without a logged place, until all neighbours are heard. */
+    private long unplacedTicket = Long.MAX_VALUE;
+
     private Runnable onJump = () -> {};
     private long offsetNanos;
     private long reportDueNanos = Long.MIN_VALUE;
@@ -36,6 +49,7 @@ public final class LogicalClock {
     LogicalClock(LivePart part) {
         this.part = part;
         this.context = part.context;
+        this.firstTicket = context.ticket();
         this.report = new Chore(
                 context.reporting::add,
                 () -> part.whereabouts.neighbours().forEach(neighbour -> tell(neighbour, false)));
@@ -48,7 +62,7 @@ public final class LogicalClock {
         this.offsetNanos = Math.max(part.store.timeNanos(), latestStamp.orElse(0)) + 1 - context.ticket();
     }
 
-    /** After a jump, the listener must bring stamps and tickets back into line. */
+    /** After a jump, and once the time is in use, the listener must bring stamps and tickets back into line. */
     public void onJump(Runnable listener) {
         onJump = listener;
     }
@@ -63,9 +77,27 @@ public final class LogicalClock {
         return timeNanos - offsetNanos;
     }
 
-    /** The first ticket that is behind all requests which the part's log had when this leader took it up. */
-    public long ticketAfterRestored() {
-        return latestStamp.isPresent() ? ticketOf(latestStamp.getAsLong()) + 1 : Long.MIN_VALUE;
+    /** Whether this leader took the part up after that ticket. */
+    public boolean beganAfter(long ticket) {
+        return ticket < firstTicket;
+    }
+
+    public boolean isInUse() {
+        return inUse;
+    }
+
+    /** A request that came after all those whose places were restored, here or at another part, was sent at that ticket. */
+    public void noteUnplaced(long sentTicket) {
+        keepRestoredAheadOf(sentTicket);
+        if (!heard.containsAll(part.whereabouts.neighbours())) {
+            unplacedTicket = Math.min(unplacedTicket, sentTicket);
+        }
+    }
+
+    private void keepRestoredAheadOf(long sentTicket) {
+        if (latestStamp.isPresent() && sentTicket <= ticketOf(latestStamp.getAsLong())) {
+            advanceTo(latestStamp.getAsLong() + MARGIN_NANOS + context.ticket() - sentTicket);
+        }
     }
 
     /** The time is known to be at least this. */
@@ -95,6 +127,15 @@ public final class LogicalClock {
 
     public void receive(int neighbour, Messages.Time time) {
         advanceTo(time.getNanos());
+        if (time.hasRestored() && time.getRestored() > latestStamp.orElse(Long.MIN_VALUE)) {
+            latestStamp = OptionalLong.of(time.getRestored());
+            keepRestoredAheadOf(unplacedTicket);
+            report.schedule();
+        }
+        if (heard.add(neighbour) && heard.containsAll(part.whereabouts.neighbours())) {
+            // What is restored from now on may have come after it.
+            unplacedTicket = Long.MAX_VALUE;
+        }
         if (time.getGreeting()) {
             tell(neighbour, false);
         }
@@ -105,7 +146,10 @@ public final class LogicalClock {
     }
 
     private void noteUse(boolean jumped) {
-        inUse = true;
+        if (!inUse) {
+            inUse = true;
+            context.timers.after(0, onJump);
+        }
         if (jumped || context.nowNanos >= reportDueNanos) {
             reportDueNanos = context.nowNanos + REPORT_NANOS;
             report.schedule();
@@ -114,6 +158,7 @@ public final class LogicalClock {
 
     private void tell(int neighbour, boolean greeting) {
         var time = Messages.Time.newBuilder().setNanos(nowNanos()).setGreeting(greeting);
+        latestStamp.ifPresent(time::setRestored);
         part.send(neighbour, Messages.Message.newBuilder().setTime(time), Urgency.NOW);
     }
 }

@@ -91,6 +91,17 @@ public final class Revisions {
         }
     }
 
+    /** The word of one copy of a neighbour can show a rollback, but not that there was none. */
+    public void hear(Messages.KnownRevisions.Entry known) {
+        if (part.isRunning()
+                && !hasEvidence()
+                && known.getSubject() == part.store.part().shard()
+                && known.getRecovery() >= context.host.recovery()
+                && known.getRevision() > part.store.revision(known.getWitness()).own()) {
+            noteRollback(known.getRecovery(), () -> {});
+        }
+    }
+
     /**
      * A neighbour knows of something that this part saved under that recovery, and lacks. So does a deposed leader, which is
      * why the host hears of it only after one more commit. {@code repair} runs once an operator has had the shard go on.

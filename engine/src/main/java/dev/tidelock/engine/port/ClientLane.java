@@ -28,6 +28,7 @@ public final class ClientLane extends Lane {
     public final Ledger ledger;
     public final Waiting waiting;
     final Timeouts timeouts;
+    final Place place = new Place(this);
     final Set<PortSession> sessions = new LinkedHashSet<>();
     final PortEnd port;
     final LivePart part;
@@ -76,6 +77,7 @@ public final class ClientLane extends Lane {
         if (durable != null) {
             durable.restore();
         }
+        place.restore();
         if (ledger.heapBytes() > 0) {
             // The host, which says when outcomes are many, is attached only after this.
             part.context.sweeping.add(kept::watch);
@@ -104,6 +106,8 @@ public final class ClientLane extends Lane {
     public void saveChanges() {
         if (durable != null) {
             durable.save();
+        } else {
+            place.save();
         }
     }
 
@@ -221,19 +225,10 @@ public final class ClientLane extends Lane {
     void restorePlace(long seq, long waitedNanos) {
         if (seq == position()) {
             part.context.timers.after(0, () -> {
-                if (cursor == seq && durable != null) {
-                    durable.noteWait(waitedNanos);
-                } else if (cursor == seq) {
-                    backdate(waitedNanos);
+                if (cursor == seq) {
+                    place.noteWait(waitedNanos);
                 }
             });
-        }
-    }
-
-    /** See {@link DurableWaiting#age}. */
-    void age(Effect.Since other, long olderNanos) {
-        if (durable != null) {
-            durable.age(other, olderNanos);
         }
     }
 
@@ -335,6 +330,7 @@ public final class ClientLane extends Lane {
     void withdraw(PortSession session, Request request) {
         request.remove(session);
         if (request.sessions().isEmpty() && request.seq >= cursor) {
+            noteUnserved(request);
             drop(request.seq);
             refresh();
             forgetIfBlank();
@@ -343,6 +339,12 @@ public final class ClientLane extends Lane {
         }
         if (durable != null) {
             durable.changed(request.seq);
+        }
+    }
+
+    void noteUnserved(Request request) {
+        if (request.value != null) {
+            port.region.noteUnserved(request.value);
         }
     }
 
@@ -411,6 +413,8 @@ public final class ClientLane extends Lane {
     private void notePlace() {
         if (durable != null) {
             durable.notePlace();
+        } else {
+            place.noteChange();
         }
     }
 
@@ -461,6 +465,7 @@ public final class ClientLane extends Lane {
                 && sessions.isEmpty()
                 && waiting.count() == 0
                 && !awaitsRound()
+                && !place.awaitsRepeat()
                 && !port.generations.isPinned(this);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Session;
-import dev.tidelock.engine.part.LogicalClock;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * record is cut, so no step that relies on a withdrawal is ever saved without it.
  */
 final class DurableWaiting {
-    private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ClientLane lane;
     private final Ledger ledger;
@@ -37,9 +36,6 @@ final class DurableWaiting {
     /** Whether a request without a timeout may be waiting. */
     private boolean needsLease;
 
-    /** The place that an earlier leader or deployment gave to the first request. */
-    private Effect.@Nullable Since restoredPlace;
-
     DurableWaiting(ClientLane lane) {
         this.lane = lane;
         this.ledger = lane.ledger;
@@ -52,9 +48,8 @@ final class DurableWaiting {
         });
     }
 
-    /** Lets the saved requests wait again. They keep their place, and their timeouts start afresh. */
+    /** Lets the saved requests wait again. Their timeouts start afresh. */
     void restore() {
-        restoredPlace = ledger.savedPlace().orElse(null);
         for (Effect.Await run : ledger.savedRequests()) {
             PortSession asker = PortSession.restored(context, run.terms().ticket());
             if (run.terms().value() == null) {
@@ -66,7 +61,6 @@ final class DurableWaiting {
                 }
             }
         }
-        alignPlace();
         noteSign();
     }
 
@@ -140,7 +134,7 @@ final class DurableWaiting {
 
     void save() {
         saveChanges();
-        alignPlace();
+        lane.place.save();
     }
 
     private void saveChanges() {
@@ -176,60 +170,6 @@ final class DurableWaiting {
         }
         boolean runs = needsLease && lane.sessions.isEmpty() && lane.waiting.count() > 0;
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
-    }
-
-    /**
-     * A repeat of the first request says how long ago it was first sent. If its place was saved, that stands, and the repeat may tell
-     * the time. Otherwise it stays behind the requests that the port had saved before it came.
-     */
-    void noteWait(long waitedNanos) {
-        Effect.Since restored = restoredPlace();
-        if (restored == null) {
-            long earliest = lane.port.canBeReason() ? lane.part.clock.ticketAfterRestored() : Long.MIN_VALUE;
-            lane.backdateTo(Math.max(earliest, context.ticket() - waitedNanos));
-        } else if (restored.onArrival()) {
-            lane.part.clock.advanceTo(restored.timeNanos() + waitedNanos);
-        } else if (lane.port.region.own.fragment.cuts().isEmpty()
-                && !lane.port.rivals().allMatch(PortEnd::savesRequests)) {
-            // It got its place after it was sent, so its wait tells no time. It counts as much as an unsaved rival's,
-            // though.
-            // Across a cut it could then pass a saved request that it cannot take along.
-            long olderNanos = lane.part.clock.ticketOf(restored.timeNanos()) - (context.ticket() - waitedNanos);
-            lane.port.rivals().flatMap(port -> port.lanes().stream()).forEach(rival -> rival.age(restored, olderNanos));
-        }
-    }
-
-    /** Another restored request is so much older than its stamp makes it. So is this lane's, unless it was behind that one. */
-    void age(Effect.Since other, long olderNanos) {
-        Effect.Since restored = restoredPlace();
-        if (restored != null && restored.timeNanos() <= other.timeNanos()) {
-            lane.backdateTo(lane.part.clock.ticketOf(restored.timeNanos()) - olderNanos);
-        }
-    }
-
-    private Effect.@Nullable Since restoredPlace() {
-        if (restoredPlace != null && (restoredPlace.seq() != lane.position() || lane.arrived() == 0)) {
-            restoredPlace = null;
-        }
-        return restoredPlace;
-    }
-
-    /** Makes the lane's ticket and the stamp in the log agree. A restored request keeps its stamp, and any other its ticket. */
-    private void alignPlace() {
-        Effect.Since restored = restoredPlace();
-        if (!lane.isFree() || lane.isHeld() || !lane.part.isOpen() || !lane.port.store.holds(ledger)) {
-            return;
-        }
-        LogicalClock clock = lane.part.clock;
-        if (restored != null) {
-            lane.backdateTo(clock.ticketOf(restored.timeNanos()));
-        } else if (ledger.savedTerms(lane.position()) != null) {
-            Effect.Since place = new Effect.Since(
-                    lane.port.store.index(), lane.id, lane.position(), clock.stamp(lane.since), lane.isUnserved());
-            if (!place.equals(ledger.savedPlace().orElse(null))) {
-                lane.part.write(place);
-            }
-        }
     }
 
     /** The log has any number of takes as one run, so they must take hardly more memory here. */

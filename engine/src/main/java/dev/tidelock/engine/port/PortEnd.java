@@ -61,9 +61,9 @@ public final class PortEnd extends OwnEnd {
         return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 
-    /** The ports of its direction in its fragment, with itself. */
-    Stream<PortEnd> rivals() {
-        return region.own.ends.stream().filter(end -> end.kind() == kind()).map(PortEnd.class::cast);
+    /** Whether its region may have a port of its direction that saves requests. */
+    boolean mayHaveSavedRivals() {
+        return region.isCut() || region.savesAt(kind());
     }
 
     boolean savesRequests() {

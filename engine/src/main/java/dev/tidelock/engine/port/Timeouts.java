@@ -240,6 +240,7 @@ final class Timeouts {
             if (first.isShared() && !context.cancellations.take(sweepAgain)) {
                 return;
             }
+            lane.noteUnserved(first);
             refuseFirst(first.fingerprint);
         }
     }

@@ -178,12 +178,14 @@ final class AssembledPart {
         live.revisions.greet(neighbour);
     }
 
-    /** That shard has stopped, or lacks its part of the connector. */
-    void noteGone(int shard) {
-        for (int neighbour : live.whereabouts.neighboursAt(shard)) {
-            buffers.cancelCredit(neighbour);
-            gone.add(neighbour);
-        }
+    void noteStopped(int shard) {
+        live.whereabouts.neighboursAt(shard).forEach(buffers::cancelCredit);
+    }
+
+    /** That shard lacks its part of the connector. */
+    void noteLost(int shard) {
+        noteStopped(shard);
+        gone.addAll(live.whereabouts.neighboursAt(shard));
     }
 
     /** Whether a neighbour has shown that this part was rolled back, or may be about to. */

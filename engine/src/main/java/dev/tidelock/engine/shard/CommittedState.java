@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Quarters;
@@ -99,6 +100,11 @@ public final class CommittedState implements ShardState {
     @Override
     public List<StoredPart> parts() {
         return store.parts().stream().map(CommittedState::describe).toList();
+    }
+
+    @Override
+    public KnownRevisions knownRevisions() {
+        return new RevisionScan(store);
     }
 
     @Override

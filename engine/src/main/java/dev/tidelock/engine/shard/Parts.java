@@ -52,6 +52,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -152,7 +153,21 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void noteStopped(int shard) {
         if (!context.links.isUp(shard)) {
-            alive().forEach(part -> part.noteGone(shard));
+            alive().forEach(part -> part.noteStopped(shard));
+        }
+    }
+
+    @Override
+    public void hearRevisions(ByteString known) {
+        try {
+            for (Messages.KnownRevisions.Entry entry : Messages.KnownRevisions.parseFrom(known).getEntriesList()) {
+                AssembledPart part = parts.get(entry.getDeployment());
+                if (part != null) {
+                    part.live.revisions.hear(entry);
+                }
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("not a copy's revisions", e);
         }
     }
 
@@ -160,7 +175,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void noteLost(int shard, String connector) {
         byConnector.getOrDefault(connector, List.of()).stream()
                 .filter(part -> part.live.isAlive())
-                .forEach(part -> part.noteGone(shard));
+                .forEach(part -> part.noteLost(shard));
     }
 
     @Override

@@ -259,13 +259,16 @@ public final class Ledger {
         saved.put(await.firstSeq(), await.lastSeq(), await.terms());
     }
 
-    /** Empty unless the first unsettled request is saved, and its place too. */
+    /** The place of the first unsettled request, which may itself be unsaved. */
     public Optional<Effect.Since> savedPlace() {
         return saved == null ? Optional.empty() : saved.place(nextSeq);
     }
 
     void place(Effect.Since since) {
-        requireNonNull(saved).place = since;
+        if (saved == null) {
+            saved = new SavedRequests();
+        }
+        saved.place = since;
     }
 
     void withdraw(Effect.Withdraw withdraw) {

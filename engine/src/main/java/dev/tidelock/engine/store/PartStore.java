@@ -106,6 +106,10 @@ public final class PartStore {
         return stage;
     }
 
+    public List<Effect.Revision> revisions() {
+        return List.copyOf(revisions.values());
+    }
+
     /** See {@link Effect.Time}. It is 0 if none was saved. */
     public long timeNanos() {
         return timeNanos;

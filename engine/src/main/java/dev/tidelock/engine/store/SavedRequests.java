@@ -18,7 +18,7 @@ final class SavedRequests {
     Effect.@Nullable Since place;
 
     Optional<Effect.Since> place(long nextSeq) {
-        return Optional.ofNullable(place).filter(since -> since.seq() == nextSeq && terms(nextSeq) != null);
+        return Optional.ofNullable(place).filter(since -> since.seq() == nextSeq);
     }
 
     Effect.@Nullable Terms terms(long seq) {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,14 +166,24 @@ final class Applier {
         }
     }
 
+    void readUnapplied(long afterIndex, Consumer<Group.Records> then) {
+        long fromIndex = Math.max(afterIndex, Math.max(appliedIndex, raft.baseIndex()));
+        raft.loadSaved(fromIndex + 1, BATCH_BYTES, entries -> then.accept(new Group.Records(
+                entries.isEmpty() ? afterIndex : entries.getLast().index(),
+                entries.stream()
+                        .filter(entry -> !entry.membership() && entry.payload().hasRemaining())
+                        .map(Entry::payload)
+                        .toList())));
+    }
+
     private void beginTerm(long term) {
         servingTerm = term;
         OptionalLong vacantSinceNanos = run.raft.leaderHeardNanos();
-        boolean afterRestarts = run.raft.takeRestarts();
+        long restartTerm = run.raft.restartTerm();
         run.onMachineStrand(() -> {
             long beganNanos = run.nowNanos();
             machineLeads = true;
-            machine.becameLeader(term, vacantSinceNanos, afterRestarts);
+            machine.becameLeader(term, vacantSinceNanos, restartTerm);
             long tookMillis = TimeUnit.NANOSECONDS.toMillis(run.nowNanos() - beganNanos);
             LOG.info("Leading {} in term {}, after {} ms to take over", run.setting.groupId, term, tookMillis);
         });

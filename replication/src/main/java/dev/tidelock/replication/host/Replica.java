@@ -263,6 +263,11 @@ public final class Replica implements Group {
         return onRun((present, held) -> present.holdCommits(longest, held));
     }
 
+    @Override
+    public CompletableFuture<Records> readUnapplied(long afterIndex) {
+        return onRun((present, read) -> present.readUnapplied(afterIndex, read));
+    }
+
     private <T> CompletableFuture<T> onRun(BiConsumer<Run, CompletableFuture<T>> request) {
         var done = new CompletableFuture<T>();
         loop.execute(() -> {

@@ -167,6 +167,10 @@ final class Run implements Host {
         }
     }
 
+    void readUnapplied(long afterIndex, CompletableFuture<Group.Records> read) {
+        applier.readUnapplied(afterIndex, read::complete);
+    }
+
     void change(Consumer<Changes> request) {
         synchronized (this) {
             request.accept(changes);

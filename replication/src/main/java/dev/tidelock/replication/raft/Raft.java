@@ -64,6 +64,8 @@ public final class Raft {
     /** The copies, this one included, that have started since this one last knew the group to work. */
     private final Set<String> restarted = new HashSet<>();
 
+    private long restartTerm;
+
     private long term;
     private String votedFor;
     private boolean incomplete;
@@ -112,11 +114,16 @@ public final class Raft {
         return hasFollowed ? OptionalLong.of(leaderHeardNanos) : OptionalLong.empty();
     }
 
-    /** For the start of a term as leader: whether most copies have restarted since the last, and so may have lost records together. */
-    public boolean takeRestarts() {
-        boolean most = log.members().isQuorum(restarted::contains);
-        restarted.clear();
-        return most;
+    /**
+     * To be called once the term has a leader. Returns the first such term since most copies last restarted together, and so
+     * may have lost records, or 0 if this copy has not seen that.
+     */
+    public long restartTerm() {
+        if (!restarted.isEmpty()) {
+            restartTerm = log.members().isQuorum(restarted::contains) ? term : restartTerm;
+            restarted.clear();
+        }
+        return restartTerm;
     }
 
     public @Nullable Leader leading() {
@@ -171,6 +178,11 @@ public final class Raft {
     /** As {@link #committed}, from the disk. The result is empty if the log has changed meanwhile. */
     public void loadCommitted(long firstIndex, long maxBytes, Consumer<List<Entry>> then) {
         log.load(firstIndex, log.commitIndex(), maxBytes, then);
+    }
+
+    /** The same, whether they have committed or not. */
+    public void loadSaved(long firstIndex, long maxBytes, Consumer<List<Entry>> then) {
+        log.load(firstIndex, Long.MAX_VALUE, maxBytes, then);
     }
 
     /** The state machine has been handed the entries through an index, so they need not stay in memory. */
@@ -427,7 +439,7 @@ public final class Raft {
         if (resignedTerm < term) {
             leaderHeardNanos = host.nowNanos();
             hasFollowed = true;
-            restarted.clear();
+            var _ = restartTerm();
             if (leader == null) {
                 leader = server;
                 election.settle();

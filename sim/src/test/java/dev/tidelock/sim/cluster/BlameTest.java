@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;
+import java.util.Collections;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -149,6 +151,30 @@ class BlameTest {
         booking.request("1", 22);
 
         assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "5, 5", "10, 1", "1000, 300"})
+    void norIfThePoolIsFullOrHasOneItemOrVeryMany(int places, int items) {
+        Booking booking = new Booking("sync(request, a) fifo<" + places + ">(free, b) " + binop("a + b"));
+        booking.free(Collections.nCopies(items, "1").toArray(String[]::new));
+
+        booking.request("'1'", 50);
+        booking.request("10", 1);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).containsExactly(json("11"));
+    }
+
+    @Test
+    void aBadItemDoesNotKeepOutAWriterWhoWillNotWait() {
+        Booking booking = new Booking("sync(request, a) fifo1(free, b) " + binop("a + b"));
+        booking.free("'1'");
+        booking.pool.poll(0, json("2"));
+
+        booking.request("1", 12);
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("'1'"));
     }
 
     @Test

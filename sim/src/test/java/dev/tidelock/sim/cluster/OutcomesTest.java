@@ -209,7 +209,7 @@ class OutcomesTest {
         cluster.runUntil(50, () -> cluster.count("prepares") == 1);
 
         cluster.hostOf("in").paused = true;
-        cluster.run(1000);
+        cluster.run(650);
 
         assertThat(out.hears()).containsExactly("1 unknown");
     }
@@ -225,7 +225,7 @@ class OutcomesTest {
         cluster.runUntil(50, () -> cluster.count("prepares") == 1);
 
         cluster.hostOf("out").paused = true;
-        cluster.run(1000);
+        cluster.run(650);
 
         assertThat(in.hears()).containsExactly(answer);
     }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved requests are served oldest first after failovers, full restarts and changes, whatever the leaders' clocks read. */
 class SavedOrderTest {
@@ -110,6 +111,46 @@ class SavedOrderTest {
         cluster.elect(0);
         repeat("b", 2, SECOND);
         repeat("a", 1, 5 * SECOND);
+
+        assertServedInOrder();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a=0 b=0 low=0 m=0 out=0", "a=0 b=1 low=0 m=0 out=0", "a=1 b=0 low=1 m=1 out=0", "a=1 b=2 low=0 m=0 out=0"})
+    void unsavedRivalsKeepTheirPlacesAroundASavedRequestThatIsNeverRepeated(String placement) throws IOException {
+        cluster = new Lockstep("(a, b, low, out) { prioritymerger(a, low, m) sync(m, out) sync(b, out) }", placement);
+        for (String port : List.of("b", "a", "b")) {
+            put(port);
+            cluster.run(900);
+        }
+        cluster.shards().forEach(shard -> cluster.host(shard).paused = true);
+        cluster.run(10_000);
+        for (int shard : cluster.shards()) {
+            cluster.restart(shard);
+        }
+        sent.add(item(4));
+        repeat("b", 4, 9 * SECOND);
+        Service reader = cluster.open("out", "early");
+        reader.take();
+        cluster.run(2000);
+        assertThat(reader.taken).containsExactly(sent.remove(1));
+
+        repeat("b", 3, 13 * SECOND);
+        repeat("b", 1, 15 * SECOND);
+        assertServedInOrder();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a=0 b=0 low=0 m=0 out=0", "a=1 b=2 low=0 m=0 out=0"})
+    void andAnOlderOneStaysAheadOfIt(String placement) {
+        cluster = new Lockstep("(a, b, low, out) { prioritymerger(a, low, m) sync(m, out) sync(b, out) }", placement);
+        for (String port : List.of("b", "a", "b")) {
+            put(port);
+            cluster.run(4900);
+        }
+        cluster.shards().forEach(cluster::elect);
+        repeat("b", 3, 5 * SECOND);
+        repeat("b", 1, 15 * SECOND);
 
         assertServedInOrder();
     }

@@ -1,0 +1,139 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.part.LogicalClock;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Context;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link ClientLane}'s place in the order of service through failovers and changes.
+ *
+ * <p>A saved request's place is logged with it, as a stamp of the {@link LogicalClock}. A repeat only says how long it has waited, which
+ * cannot be compared with a stamp once no leader has kept the time. So the places of unsaved rivals are logged too, and a repeat
+ * that has none came after all that have.
+ */
+final class Place {
+    /** An unsaved request's place is logged once it has been first for so long, so that a client in full flow writes none. */
+    private static final long LOG_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long NO_SEQ = 0;
+
+    private final ClientLane lane;
+
+    /** What the log had when the ports opened, until a request takes it up. */
+    private Effect.@Nullable Since inherited;
+
+    /** The place that an earlier leader or deployment gave to the first request. */
+    private Effect.@Nullable Since restored;
+
+    private long timedSeq = NO_SEQ;
+
+    Place(ClientLane lane) {
+        this.lane = lane;
+    }
+
+    /** To be called as the ports open, once the saved requests wait again. */
+    void restore() {
+        Effect.Since logged = lane.ledger.savedPlace().orElse(null);
+        inherited = isSaved() ? null : logged;
+        restored = isSaved() ? logged : null;
+        if (inherited != null && inherited.seq() == 1) {
+            context().timers.after(DurableWaiting.LEASE_NANOS, () -> {
+                inherited = null;
+                lane.forgetIfBlank();
+            });
+        }
+        save();
+    }
+
+    /** Whether it is kept for a repeat. A client that has settled nothing is forgotten with it, after a lease. */
+    boolean awaitsRepeat() {
+        return inherited != null;
+    }
+
+    /** The lane may have another place in its port's queue. */
+    void noteChange() {
+        restored = restored();
+        if (timedSeq == NO_SEQ && isContested() && isWaiting()) {
+            timedSeq = lane.position();
+            context().timers.after(LOG_AFTER_NANOS, this::saveIfUnserved);
+        }
+    }
+
+    /** A repeat of the first request says how long ago it was first sent. A logged place stands, and the repeat may tell the time. */
+    void noteWait(long waitedNanos) {
+        long sentTicket = context().ticket() - waitedNanos;
+        if (inherited != null && clock().beganAfter(sentTicket)) {
+            restored = inherited;
+        }
+        inherited = null;
+        Effect.Since place = restored();
+        if (place == null) {
+            if (lane.port.mayHaveSavedRivals() && clock().beganAfter(sentTicket)) {
+                clock().noteUnplaced(sentTicket);
+            }
+            lane.backdateTo(sentTicket);
+        } else {
+            if (place.onArrival()) {
+                clock().advanceTo(place.timeNanos() + waitedNanos);
+            }
+            save();
+        }
+    }
+
+    /** Makes the lane's ticket and the stamp in the log agree. A restored request keeps its stamp, and any other its ticket. */
+    void save() {
+        Effect.Since place = restored();
+        if (!isWaiting() || !lane.port.store.holds(lane.ledger)) {
+            return;
+        }
+        if (place != null) {
+            lane.backdateTo(clock().ticketOf(place.timeNanos()));
+        } else if (isSaved() || isContested() || lane.part.isPaused()) {
+            place = new Effect.Since(
+                    lane.port.store.index(), lane.id, lane.position(), clock().stamp(lane.since), lane.isUnserved());
+        }
+        if (place != null && !place.equals(lane.ledger.savedPlace().orElse(null))) {
+            lane.part.write(place);
+        }
+    }
+
+    private void saveIfUnserved() {
+        boolean unserved = timedSeq == lane.position();
+        timedSeq = NO_SEQ;
+        if (unserved) {
+            save();
+        } else {
+            noteChange();
+        }
+    }
+
+    private Effect.@Nullable Since restored() {
+        if (restored != null && (restored.seq() != lane.position() || lane.arrived() == 0)) {
+            restored = null;
+        }
+        return restored;
+    }
+
+    /** Whether a saved request may be its rival. */
+    private boolean isContested() {
+        return clock().isInUse() && lane.port.mayHaveSavedRivals();
+    }
+
+    private boolean isSaved() {
+        return lane.ledger.savedTerms(lane.position()) != null;
+    }
+
+    private boolean isWaiting() {
+        return lane.isFree() && !lane.isHeld() && lane.part.isOpen();
+    }
+
+    private LogicalClock clock() {
+        return lane.part.clock;
+    }
+
+    private Context context() {
+        return lane.part.context;
+    }
+}
