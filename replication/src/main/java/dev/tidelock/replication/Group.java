@@ -1,8 +1,8 @@
 package dev.tidelock.replication;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -454,11 +454,7 @@ public final class Copy implements LocalCopy {
 
         @Override
         public synchronized void began(
-                long term,
-                long restartTerm,
-                Engine engine,
-                Map<String, Long> fences,
-                Function<Turn, byte[]> records) {
+                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
             limit(engine, heapShare());
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
@@ -512,7 +508,8 @@ public final class Copy implements LocalCopy {
             if (unchecked) {
                 Deadline dialled = Deadline.after(DIAL_PATIENCE);
                 Deadline last = Deadline.after(NEIGHBOUR_PATIENCE);
-                IntPredicate mayAnswer = neighbour -> !dialled.passed() || (!last.passed() && maySayMore(leader, neighbour));
+                IntPredicate mayAnswer =
+                        neighbour -> !dialled.passed() || (!last.passed() && maySayMore(leader, neighbour));
                 leader.submit(0, engine -> engine.admin().checkWithNeighbours(mayAnswer, () -> passed(leader)));
             }
         }
@@ -529,10 +526,13 @@ public final class Copy implements LocalCopy {
         /** Whether the neighbour may yet elect a leader, or has a copy within reach that has not said what it knows. */
         private boolean maySayMore(EngineHost leader, int neighbour) {
             List<String> copies = context.view().get().copies(neighbour);
-            List<String> reached = copies.stream().filter(server -> !context.frames().isOutOfReach(server)).toList();
+            List<String> reached = copies.stream()
+                    .filter(server -> !context.frames().isOutOfReach(server))
+                    .toList();
             return !context.revisions().hasHeardStop(leader, neighbour)
                     && (2 * reached.size() > copies.size()
-                            || !reached.stream().allMatch(server -> context.revisions().hasHeard(leader, neighbour, server)));
+                            || !reached.stream()
+                                    .allMatch(server -> context.revisions().hasHeard(leader, neighbour, server)));
         }
 
         /** A deposed leader lacks its successor's orders too. Only one that commits after it has read the view is sure. */

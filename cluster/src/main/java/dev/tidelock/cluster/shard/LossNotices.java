@@ -34,7 +34,8 @@ final class LossNotices {
     }
 
     /** Sends each neighbour's leader its own shard's id, the sender's, and the body. */
-    static void tellNeighbours(Transport transport, Leaders leaders, int channel, Catalog catalog, int shard, ByteString body) {
+    static void tellNeighbours(
+            Transport transport, Leaders leaders, int channel, Catalog catalog, int shard, ByteString body) {
         for (int neighbour : Leaders.neighbours(catalog, shard)) {
             String server = leaders.bestGuess(neighbour);
             if (server != null) {

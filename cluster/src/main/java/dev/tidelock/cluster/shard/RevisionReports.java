@@ -5,16 +5,16 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.Group;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import dev.tidelock.engine.KnownRevisions;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a copy show its neighbours that they were rolled back while its own shard has no leader or is stopped. The steward has
@@ -93,7 +93,10 @@ final class RevisionReports {
                 return;
             } else if (next.lastIndex() == index) {
                 scans.put(copy.shard(), new Scan(applied, index, known));
-                send(catalog, copy.shard(), ByteString.copyFrom(new byte[] {stopped ? STOPPED : 0}).concat(known.encode()));
+                send(
+                        catalog,
+                        copy.shard(),
+                        ByteString.copyFrom(new byte[] {stopped ? STOPPED : 0}).concat(known.encode()));
                 return;
             }
             next.records().forEach(record -> ShardMachine.addTo(known, record));

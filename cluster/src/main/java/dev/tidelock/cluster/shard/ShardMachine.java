@@ -53,11 +53,7 @@ final class ShardMachine implements StateMachine {
     interface Leading {
         /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
         void began(
-                long term,
-                long restartTerm,
-                Engine engine,
-                Map<String, Long> fences,
-                Function<Turn, byte[]> records);
+                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
 
         void ended();
 

@@ -209,11 +209,7 @@ class ShardMachineTest {
 
         @Override
         public void began(
-                long term,
-                long restartTerm,
-                Engine engine,
-                Map<String, Long> fences,
-                Function<Turn, byte[]> records) {
+                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
             this.engine = engine;
             this.records = records;
         }

@@ -230,8 +230,11 @@ public final class BufferEnd extends OwnEnd {
         // A later item shows that the way in is open, so any that is yet to come will be seen here.
         List<Value> outside = full || second >= end ? itemsKeptOut() : List.of();
         long newest = Math.max(second + MOST_ITEMS_TRIED, end - 1);
-        LongStream tried = LongStream.concat(LongStream.range(second, end).limit(MOST_ITEMS_TRIED), LongStream.range(newest, end));
-        return outside == null ? null : Stream.concat(tried.mapToObj(lane::item), outside.stream()).toList();
+        LongStream tried =
+                LongStream.concat(LongStream.range(second, end).limit(MOST_ITEMS_TRIED), LongStream.range(newest, end));
+        return outside == null
+                ? null
+                : Stream.concat(tried.mapToObj(lane::item), outside.stream()).toList();
     }
 
     private @Nullable List<Value> itemsKeptOut() {

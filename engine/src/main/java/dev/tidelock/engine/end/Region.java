@@ -2,6 +2,7 @@ package dev.tidelock.engine.end;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.LivePart;
@@ -15,16 +16,15 @@ import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
-import java.util.ArrayList;
-import com.google.common.collect.Sets;
-import java.lang.ref.SoftReference;
-import java.util.Optional;
-import java.util.Set;
 import dev.tidelock.model.Value;
-import org.jspecify.annotations.Nullable;
+import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
@@ -67,7 +67,8 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.fillsBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE);
+        this.fillsBuffers =
+                fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE);
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
@@ -169,7 +170,9 @@ public abstract class Region {
         List<Value> items = new ArrayList<>(0);
         Optional.ofNullable(lastUnserved).map(SoftReference::get).ifPresent(items::add);
         for (LiveEnd end : own.ends) {
-            for (Lane lane = end.kind().source() ? end.first() : null; lane != null && items.size() <= most; lane = lane.next) {
+            for (Lane lane = end.kind().source() ? end.first() : null;
+                    lane != null && items.size() <= most;
+                    lane = lane.next) {
                 items.add(lane.item(lane.cursor));
             }
         }

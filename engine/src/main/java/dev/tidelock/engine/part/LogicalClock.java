@@ -5,9 +5,9 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
+import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -3,6 +3,7 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.engine.Caller;
@@ -52,7 +53,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -160,7 +160,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void hearRevisions(ByteString known) {
         try {
-            for (Messages.KnownRevisions.Entry entry : Messages.KnownRevisions.parseFrom(known).getEntriesList()) {
+            for (Messages.KnownRevisions.Entry entry :
+                    Messages.KnownRevisions.parseFrom(known).getEntriesList()) {
                 AssembledPart part = parts.get(entry.getDeployment());
                 if (part != null) {
                     part.live.revisions.hear(entry);

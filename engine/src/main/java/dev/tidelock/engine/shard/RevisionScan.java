@@ -2,11 +2,11 @@ package dev.tidelock.engine.shard;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.KnownRevisions;
+import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Store;
-import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Part;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -10,8 +10,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,12 +168,16 @@ final class Applier {
 
     void readUnapplied(long afterIndex, Consumer<Group.Records> then) {
         long fromIndex = Math.max(afterIndex, Math.max(appliedIndex, raft.baseIndex()));
-        raft.loadSaved(fromIndex + 1, BATCH_BYTES, entries -> then.accept(new Group.Records(
-                entries.isEmpty() ? afterIndex : entries.getLast().index(),
-                entries.stream()
-                        .filter(entry -> !entry.membership() && entry.payload().hasRemaining())
-                        .map(Entry::payload)
-                        .toList())));
+        raft.loadSaved(
+                fromIndex + 1,
+                BATCH_BYTES,
+                entries -> then.accept(new Group.Records(
+                        entries.isEmpty() ? afterIndex : entries.getLast().index(),
+                        entries.stream()
+                                .filter(entry ->
+                                        !entry.membership() && entry.payload().hasRemaining())
+                                .map(Entry::payload)
+                                .toList())));
     }
 
     private void beginTerm(long term) {

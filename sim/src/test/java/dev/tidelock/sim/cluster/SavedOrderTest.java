@@ -116,7 +116,13 @@ class SavedOrderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a=0 b=0 low=0 m=0 out=0", "a=0 b=1 low=0 m=0 out=0", "a=1 b=0 low=1 m=1 out=0", "a=1 b=2 low=0 m=0 out=0"})
+    @ValueSource(
+            strings = {
+                "a=0 b=0 low=0 m=0 out=0",
+                "a=0 b=1 low=0 m=0 out=0",
+                "a=1 b=0 low=1 m=1 out=0",
+                "a=1 b=2 low=0 m=0 out=0"
+            })
     void unsavedRivalsKeepTheirPlacesAroundASavedRequestThatIsNeverRepeated(String placement) throws IOException {
         cluster = new Lockstep("(a, b, low, out) { prioritymerger(a, low, m) sync(m, out) sync(b, out) }", placement);
         for (String port : List.of("b", "a", "b")) {
