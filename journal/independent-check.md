@@ -421,6 +421,25 @@ The checker was changed twice more after a failed run, and both changes were mod
   of other faults, and 9104's record still gives 10.01 s.
 - The balancer's load went from 12,000 to 24,000 puts a second, so that its moves are exercised. That hides finding 25 from the audit.
 
+## The check of runs and ranges
+
+A model that had not written [runs of steps](runs-of-steps.md) read their code, and checked promises 1 to 3 and the rules for outcomes. Reading found one loss:
+[a run passed its chunk's end](run-passes-its-chunk.md). The real runs had three servers and 60 s of kills, pauses, cuts, moves and changes. The machine's load was 70 to 145, so no time was judged.
+
+| Run | Code | Result |
+|---|---|---|
+| `faults/runs_under_faults.py`, while its backlog's readers only lagged | 3395971f, without and with the fix | Both clean, so it **missed the bug**. They now stay away for half the time. |
+| The same as it is now, seed 1 | 3395971f | **230 wrong items**, and an engine that kept failing |
+| Seeds 1 and 3 | e364674f and 60941f2a | Clean: 451,669 operations and 1,119,764 repeats |
+| Seed 2, begun on 0.3.0, which is killed under load | e364674f | Clean: 222,501 operations. Three earlier tries had no verdict: two races in the script, and a deploy that got no answer from 0.3.0. |
+| `bench` in bursts at five connectors, with a backup, then `verify` | 3395971f | Clean |
+| The same with 0.3.0's `bench` and two clients a port; and with timeouts of 40 ms | e364674f | Both clean. The second was overloaded, and had 8.3 million refusals. |
+| 2 million texts from a grammar, a third of them damaged: the scanner against the parser and the tree that CEL reads | 3395971f | They agree on all 1,191,711 that the scanner accepts. |
+| The simulator's `straight` seeds 1 to 600, with lossies, priorities, drains and transformers added at random | e364674f | Clean. 598 histories were fully decided, and 11 prefixes ended inside runs. |
+| `RunsTest`'s comparison with single steps, on 500 such connectors | e364674f | **11 differ**, in which steps fire or when. Eight are at the limit of memory, and three more cross cuts. The cause was not found. |
+
+No real run was seen to end a prefix inside a run. None had a `resume` or a restore, or aimed at feeds or the fixed limits of memory.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
