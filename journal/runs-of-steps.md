@@ -121,7 +121,9 @@ The planner finds and admits one step as before. `Automaton.repeatsWith(item)` t
 `RunFinder` gathers such items. `Runs` writes one effect, and calls `OwnEnd.applied` once for each end.
 
 `OwnEnd.runBytes` is what an end can take before a limit holds it back. A run stays below that and is weighed once, so near a limit steps go singly.
-That is not quite exact: in one of 60 scripts on a queue with 400 KB of memory, a writer was held back one item later than with single steps. The cause was not found.
+That is not quite exact: in 3 of 400 scripts on a queue with 400 KB of memory (64, 976 and 1168 of `RunsTest`), a writer gets one item further than with single steps.
+A trace of 1168 shows why. A buffer judges its room when items leave, before their reader's ledger counts them. A single step leaves one item uncounted, and a run all of its own.
+So a run of takes may free a writer that single steps would hold back. Its next put is weighed in full and holds it back again, so this is left as it is.
 
 ### 2. Runs in rounds
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run must have exactly the steps that would have fired one by one, as they do while a connector is traced. */
 class RunsTest {
-    private static final int SCRIPTS = Integer.getInteger("runs.scripts", 6);
+    private static final int SCRIPTS = Integer.getInteger("runs.scripts", 12);
 
     private record Played(List<String> heard, long stepsInRuns) {}
 
