@@ -47,10 +47,6 @@ final class Demand {
         return lastAnswered;
     }
 
-    boolean hasTakesLeft() {
-        return lastAnswered < lastAsked;
-    }
-
     long bytesPerSecond() {
         return bytesPerSecond;
     }

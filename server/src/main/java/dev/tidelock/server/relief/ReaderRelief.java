@@ -123,11 +123,7 @@ public final class ReaderRelief {
             send(response);
         } else if (fed != null && completions.count() > 0 && completions.lowestSeq() >= firstFedSeq) {
             answeredAtNanos = nowNanos;
-            // A reader with no take left may hold up the very record that would tell its follower.
-            announced = !demand.hasTakesLeft();
-            if (announced) {
-                surroundings.announceCommits();
-            }
+            announced = false;
             fed.add(response, completions.highestSeq(), nowNanos);
             reportAwaitedDone();
         } else {

@@ -161,15 +161,6 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     }
 
     @Test
-    void followersAreToldAtOnceOfTheCommitOfAReadersLastTake() {
-        flow(1_000, HEAVY, 30);
-        while (answered < asked) {
-            relief.answer(item(++answered, HEAVY));
-        }
-        assertThat(announcements).isOne();
-    }
-
-    @Test
     void aLateFeedIsKeptOnlyWhileTheLeaderIsBackedUp() {
         backedUp = true;
         flow(2_000, HEAVY, 400);
