@@ -52,3 +52,18 @@ It now leaves its own stalls out. A reader's stall still counts as a lapse, and 
 They are estimates. On the two-core machines a wake-up costs about 400 µs and sending 80 MB about a third of a core, so the 20 reports a second cost as
 much as sending 2 MB. A feed therefore begins at 3 MiB a second. The 175 ms cover the next record (10), a trailing follower (25), gathering (10), three
 trips (18) and the wait for a report (50), with room to spare, and keep a failure's delay near 200 ms.
+
+## A leader whose uplink is full
+
+On 80 machines the hottest leader could send 107 MB a second. It needs 54 with feeds and 162 without, and its feeds lapsed 172 times. A lapse sends items twice, which delays the followers and causes the next lapse.
+
+| Option | Verdict |
+|---|---|
+| Any progress always counts as keeping up | A slow follower could delay its reader for good. |
+| The same, while the readers' streams are backed up | They share the uplink with the followers, so it is the puts that queue. |
+| **The same, while the leader's commits are backed up, and then while the feed gains** | Chosen. Other leaders keep the bound of 200 ms, so no timer could go. |
+
+A feed also sent at most a mebibyte for each record that it applied, and the rest waited for the next record. It now goes on as soon as it has room.
+
+In `CappedUplinkTest`'s model the old rule fell 14 s behind in one case of five, and the new one in none. [A script](attempts/capped-leader.txt) caps a real leader at 10,000 puts a second, and pauses a follower.
+With 3.5 times the items' bytes and pauses of 0.3 s, neither version fell behind. With 2.8 times and two pauses of 1.9 s, p99 was 2,556 ms without both changes and 586 with them. Each is one run. No cluster has run them yet.
