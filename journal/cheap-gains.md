@@ -53,3 +53,4 @@ Some seconds have a p99 of 200 to 550 with no long pause, move or burst of compi
 
 The 3.8 KB and that suspicion were [both wrong](limits-of-one-machine.md). At 240, in turn, 0.3.0 had p99s of 202 (a busy host), 103 and 175, and eda9b31 had 2,474 and 75 (both busy) and 203.
 `benchmarks/backup 60000` then had a longest wait of 444 during a backup, and of 545 without one.
+At 260, in turn, 0.3.0 had 12,321 (a busy host), 133 and 151, and 4bb9c7f had 88, 95 and 167.
