@@ -1,5 +1,7 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -8,7 +10,9 @@ import java.io.UncheckedIOException;
 
 /** The JSON form of the records in this package, which is how they are stored and sent. */
 public final class Json {
-    public static final ObjectMapper MAPPER = new ObjectMapper();
+    /** A packed definition is one string, and so is a chunk of a backup. */
+    public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
 
     static {
         // Jackson does not look for the subtypes of a sealed interface by itself.

@@ -27,6 +27,7 @@ public final class JsonParsers {
                 .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
                 .streamReadConstraints(StreamReadConstraints.builder()
                         .maxNestingDepth(maxDepth)
+                        .maxStringLength(Integer.MAX_VALUE)
                         .build())
                 .build();
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.api;
 
 import com.google.common.hash.Hashing;
+import dev.tidelock.model.ConnectorLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,8 +11,8 @@ public record Backup() {
     /** No chunk of a state is larger. */
     public static final int CHUNK_BYTES = 1 << 20;
 
-    /** Nor is one of a backlog, whose last item may take it past its usual size. */
-    public static final int BACKLOG_CHUNK_BYTES = 4 << 20;
+    /** Nor is one of a backlog, which grows to 4 MiB before its last item. That may be a join's largest group, with its key. */
+    public static final int BACKLOG_CHUNK_BYTES = 2 * ConnectorLimits.COMBINED_BYTES;
 
     /** The name of a chunk with this content. */
     public static String nameOf(byte[] chunk) {

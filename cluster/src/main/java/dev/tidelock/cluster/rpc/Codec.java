@@ -2,7 +2,6 @@ package dev.tidelock.cluster.rpc;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -29,14 +28,6 @@ public final class Codec {
             .registerModule(new SimpleModule()
                     .addSerializer(ByteString.class, new BytesWriter())
                     .addDeserializer(ByteString.class, new BytesReader()));
-
-    static {
-        // A packed definition is one string.
-        MAPPER.getFactory()
-                .setStreamReadConstraints(StreamReadConstraints.builder()
-                        .maxStringLength(Integer.MAX_VALUE)
-                        .build());
-    }
 
     private Codec() {}
 
