@@ -111,7 +111,7 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
 
     @Override
     public void sendMessage(PortResponse response) {
-        tunnel.write(response.toMessage().toByteString());
+        tunnel.writeAdmitted(response.toMessage().toByteString());
         awaitsRoom = !tunnel.isWritable();
     }
 

@@ -51,9 +51,17 @@ public final class Tunnel {
             return true;
         }
 
+        void add(long moreBytes) {
+            count(bytes + moreBytes);
+        }
+
         void remove(long lessBytes) {
+            count(Math.max(0, bytes - lessBytes));
+        }
+
+        private void count(long nowBytes) {
             long before = bytes;
-            bytes = Math.max(0, bytes - lessBytes);
+            bytes = nowBytes;
             if (bytes > FREE_BYTES) {
                 claim.hold(bytes);
                 claim.awaitClient();
@@ -105,8 +113,21 @@ public final class Tunnel {
     }
 
     public void write(ByteString message) {
+        if (admits(outgoing, cost(message))) {
+            send(message);
+        }
+    }
+
+    /** For a message that the pool has let in already. Asked again, it would count the message against itself. */
+    public void writeAdmitted(ByteString message) {
+        if (isOpen()) {
+            outgoing.add(cost(message));
+            send(message);
+        }
+    }
+
+    private void send(ByteString message) {
         int bytes = cost(message);
-        if (admits(outgoing, bytes)) {
             windowBytes -= bytes;
             queue.send(Tunnels.message(Tunnels.DATA, id, message), life, received -> {
                 if (received) {
@@ -115,7 +136,6 @@ public final class Tunnel {
                     abort();
                 }
             });
-        }
     }
 
     /** The next message, if one is there. The call also says that the caller is done with the one before. */
@@ -176,8 +196,12 @@ public final class Tunnel {
         listener.run();
     }
 
+    private boolean isOpen() {
+        return ending == null && !life.isDone();
+    }
+
     private boolean admits(Held direction, int bytes) {
-        if (ending != null || life.isDone()) {
+        if (!isOpen()) {
             return false;
         }
         boolean hasRoom = direction.tryAdd(bytes);
