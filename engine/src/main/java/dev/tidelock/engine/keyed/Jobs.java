@@ -60,7 +60,7 @@ final class Jobs implements Kind {
     private enum State {
         /** For its key, for a worker, or until its time. */
         WAITING,
-        /** It is in the outlet for {@code work}, which has its jobs oldest first. */
+        /** It is in the outlet for {@code work}, which has its jobs oldest first. Its row's time is the lease that its ticket tells, in milliseconds. */
         OFFERED,
         /** Since its time. */
         LEASED,
@@ -135,6 +135,9 @@ final class Jobs implements Kind {
 
     private boolean mayOfferMore;
 
+    /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
+    private boolean offersAreOutdated;
+
     Jobs(Primitive.Jobs definition, Table table) {
         this.definition = definition;
         this.table = table;
@@ -196,7 +199,7 @@ final class Jobs implements Kind {
         while (!postponed.isEmpty() && postponed.element().time <= table.nowNanos()) {
             ready.add(postponed.remove());
         }
-        if (isOvertaken() && work.undecided() == 0) {
+        if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
         }
         boolean done = offer();
@@ -249,7 +252,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean isStale(int end) {
-        return end == WORK && (results.items.size() > 0 || results.undecided() > 0 || isOvertaken());
+        return end == WORK && (results.items.size() > 0 || results.undecided() > 0 || mustWithdraw());
     }
 
     @Override
@@ -284,7 +287,7 @@ final class Jobs implements Kind {
         } else if (row.itemCount() == 0) {
             listing.add(inlet, row.id, row.id + 1, _ -> true, Jobs::showWaiting);
         } else {
-            String word = state == State.LEASED ? "leased" : row.timeNanos > table.nowNanos() ? "postponed" : "waiting";
+            String word = state == State.LEASED ? "leased" : timeOf(row) > table.nowNanos() ? "postponed" : "waiting";
             listing.add(row, items -> show(word, row.mark(1), items));
         }
     }
@@ -315,7 +318,8 @@ final class Jobs implements Kind {
         job.state = stateOf(row);
         job.attempts = row.mark(1);
         job.serial = row.mark(2);
-        job.time = row.timeNanos;
+        job.time = timeOf(row);
+        offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
                 if (enlist(job) && job.state != State.LEASED) {
@@ -345,7 +349,7 @@ final class Jobs implements Kind {
     /** Returns false if it ran out of time. */
     private boolean offer() {
         boolean sliceOver = false;
-        while (!sliceOver && mayOffer() && !isOvertaken() && offered.size() < window && work.wantsMore()) {
+        while (!sliceOver && mayOffer() && !mustWithdraw() && offered.size() < window && work.wantsMore()) {
             Job oldest = ready.peek();
             Value value = oldest == null ? cache.at(table.cursor) : valueOf(oldest);
             if (value == null) {
@@ -398,8 +402,8 @@ final class Jobs implements Kind {
         return job.line.leaving > 0 && table.isOverfull();
     }
 
-    private boolean isOvertaken() {
-        return !ready.isEmpty() && !offered.isEmpty() && ready.element().id < offered.getLast().id;
+    private boolean mustWithdraw() {
+        return offersAreOutdated || (!ready.isEmpty() && !offered.isEmpty() && ready.element().id < offered.getLast().id);
     }
 
     /** Their indexes are not used again, so a round that was planned on them falls short. */
@@ -408,6 +412,7 @@ final class Jobs implements Kind {
         offered.forEach(job -> save(job, State.WAITING));
         ready.addAll(offered);
         offered.clear();
+        offersAreOutdated = false;
         window = Math.max(1, window / 2);
     }
 
@@ -590,7 +595,12 @@ final class Jobs implements Kind {
     private void save(Job job, State state, int keptItems, List<Value> items) {
         job.state = state;
         long[] marks = {State.BY_CODE.indexOf(state), job.attempts, job.serial};
-        table.put(new TableRow(job.id, job.line.key, job.time, marks, items), keptItems);
+        long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
+        table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);
+    }
+
+    private static long timeOf(TableRow row) {
+        return stateOf(row) == State.OFFERED ? 0 : row.timeNanos;
     }
 
     private static State stateOf(TableRow row) {
