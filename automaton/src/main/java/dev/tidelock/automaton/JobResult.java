@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public record JobResult(
         Ticket ticket, @Nullable Value value, @Nullable Value error, long retryMillis) {
     private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+
+    /** A job lies deeper than it was put. */
+    private static final JsonParsers JOB_PARSERS = new JsonParsers(Integer.MAX_VALUE);
+
     private static final List<Set<String>> FORMS = List.of(
             Set.of("ticket", "value"),
             Set.of("ticket", "error"),
@@ -56,7 +60,7 @@ public record JobResult(
     /** Whether the item is one that {@code work} gave, so that its buffer still has the job. */
     public static boolean isLeasedJob(Value item) {
         try {
-            Map<String, Value> fields = fields(item);
+            Map<String, Value> fields = fields(JOB_PARSERS, item, Integer.MAX_VALUE);
             var _ = ticket(fields.getOrDefault("ticket", Value.NULL));
             return fields.containsKey("job");
         } catch (IOException notAJob) {
@@ -68,7 +72,7 @@ public record JobResult(
         if (item.decoded() instanceof JobResult known) {
             return known;
         }
-        Map<String, Value> fields = fields(item);
+        Map<String, Value> fields = fields(PARSERS, item, MOST_FIELDS);
         Value extend = fields.get("extend");
         if (!FORMS.contains(fields.keySet())
                 || (extend != null && !extend.toString().equals("true"))) {
@@ -86,12 +90,12 @@ public record JobResult(
     }
 
     /** Of an object, up to one too many. They share the item's bytes. */
-    private static Map<String, Value> fields(Value item) throws IOException {
+    private static Map<String, Value> fields(JsonParsers parsers, Value item, int most) throws IOException {
         Map<String, Value> fields = new HashMap<>();
         ByteString bytes = item.bytes();
-        try (JsonParser parser = PARSERS.of(bytes.toByteArray())) {
+        try (JsonParser parser = parsers.of(bytes.toByteArray())) {
             boolean object = parser.nextToken() == JsonToken.START_OBJECT;
-            for (String name; object && fields.size() <= MOST_FIELDS && (name = parser.nextFieldName()) != null; ) {
+            for (String name; object && fields.size() <= most && (name = parser.nextFieldName()) != null; ) {
                 parser.nextToken();
                 int start = (int) parser.currentTokenLocation().getByteOffset();
                 parser.skipChildren().finishToken();

@@ -12,6 +12,7 @@ import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -82,8 +83,8 @@ class BlankClientsTest {
 
     @Test
     void aWorkerThatIsGoneIsErasedUnlessItHoldsAnotherItemThanAJob() {
-        pass("{\"ticket\":\"1-0123456789abcdef-500\",\"attempt\":1,\"job\":7}", "tmp-ephemeral-worker");
-        pass("{\"ticket\":\"to Hull\",\"job\":7}", "tmp-ephemeral-mistaken");
+        pass("{\"ticket\":\"1-0123456789abcdef-500\",\"attempt\":1,\"job\":7}", workersName(1));
+        pass("{\"ticket\":\"to Hull\",\"job\":7}", workersName(2));
         run(Duration.ofSeconds(15));
         failOver();
         run(Duration.ofSeconds(9));
@@ -91,18 +92,36 @@ class BlankClientsTest {
 
         run(LONG);
 
-        assertThat(clients()).containsExactly("tmp-ephemeral-mistaken");
+        assertThat(clients()).containsExactly(workersName(2));
     }
 
     @Test
     void workersThatAreGoneMakeRoomAtOnce() {
         for (int worker = 0; worker < Limits.CLIENTS_PER_PORT; worker++) {
-            open("out", "tmp-ephemeral-" + worker).close();
+            open("out", workersName(worker)).close();
         }
 
         pass("7", "newcomer");
 
         assertThat(taken).containsExactly(Value.json("7"));
+    }
+
+    @Test
+    void aNameThatIsResumedOrOnlyBeginsLikeAWorkersStays() {
+        pass("7", "tmp-ephemeral-disk");
+        open("in", workersName(1)).close();
+        run(MOMENT);
+        engine.open("c", "in", workersName(1), true, new Listener()).put(1, Value.NULL, Session.NO_TIMEOUT);
+        run(MOMENT);
+        failOver();
+
+        run(Duration.ofSeconds(15));
+
+        assertThat(clients()).containsExactlyInAnyOrder("tmp-ephemeral-disk", "tmp-ephemeral-disk", workersName(1));
+    }
+
+    private static String workersName(int number) {
+        return "tmp-ephemeral-" + new UUID(0, number);
     }
 
     private void pass(String json, String client) {

@@ -12,7 +12,10 @@ import java.io.UncheckedIOException;
 public final class Json {
     /** A packed definition is one string, and so is a chunk of a backup. */
     public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build());
 
     static {
         // Jackson does not look for the subtypes of a sealed interface by itself.

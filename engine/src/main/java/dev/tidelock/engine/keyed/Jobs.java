@@ -403,7 +403,8 @@ final class Jobs implements Kind {
     }
 
     private boolean mustWithdraw() {
-        return offersAreOutdated || (!ready.isEmpty() && !offered.isEmpty() && ready.element().id < offered.getLast().id);
+        return offersAreOutdated
+                || (!ready.isEmpty() && !offered.isEmpty() && ready.element().id < offered.getLast().id);
     }
 
     /** Their indexes are not used again, so a round that was planned on them falls short. */

@@ -67,6 +67,11 @@ final class Generations {
                 || (opening.kind() == Opening.Kind.REPEATING_STREAM && port.operation() == Operation.PUT);
     }
 
+    /** Whether a stream has given the lane a generation of its own, which no resume has replaced. */
+    boolean isFromStream(ClientLane lane) {
+        return of(lane) != FIRST_GENERATION && isPristine(of(lane));
+    }
+
     boolean isPinned(ClientLane lane) {
         return stored.pins(lane.id) > 0;
     }
@@ -110,7 +115,7 @@ final class Generations {
             return true;
         }
         // An ephemeral name may be erased behind its session, which must then hear so.
-        boolean pinning = pins(opening, current) || (opening.kind().isStream() && EphemeralNames.isEphemeral(lane));
+        boolean pinning = pins(opening, current) || (opening.kind().isStream() && EphemeralNames.hasWorkersName(lane));
         // A generation of its own ends with its ledger, whatever else the port remembers of the name.
         long joined = pinning && current == FIRST_GENERATION ? -(unique() | 1) : current;
         long pins = stored.pins(lane.id);

@@ -128,14 +128,14 @@ public final class Tunnel {
 
     private void send(ByteString message) {
         int bytes = cost(message);
-            windowBytes -= bytes;
-            queue.send(Tunnels.message(Tunnels.DATA, id, message), life, received -> {
-                if (received) {
-                    thread.execute(() -> outgoing.remove(bytes));
-                } else {
-                    abort();
-                }
-            });
+        windowBytes -= bytes;
+        queue.send(Tunnels.message(Tunnels.DATA, id, message), life, received -> {
+            if (received) {
+                thread.execute(() -> outgoing.remove(bytes));
+            } else {
+                abort();
+            }
+        });
     }
 
     /** The next message, if one is there. The call also says that the caller is done with the one before. */
