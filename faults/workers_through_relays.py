@@ -12,6 +12,7 @@ import time
 from collections import defaultdict
 from functools import partial
 from itertools import pairwise
+from operator import itemgetter
 
 import services
 from cluster import Json, Verdict, background, options, require, run, say, until
@@ -75,12 +76,12 @@ def broken_promises(log: dict[str, list[Json]], attempts: list[list[str]]) -> li
         return [event["value"] for port in ports for event in log[f"c/{port}"]]
 
     def same(*sides: list[Json]) -> bool:
-        return len({json.dumps(sorted(side, key=lambda item: item["n"])) for side in sides}) == 1
+        return len({json.dumps(sorted(side, key=itemgetter("n"))) for side in sides}) == 1
 
     sent = {event["value"]["n"]: event["at"] for port in ("a", "left", "right") for event in log[f"c/{port}"]}
     members = [(group["key"], item) for group in values("both", "late") for item in group["items"] if item]
     late = [(item["n"], event["at"]) for event in log["c/late"] for item in event["value"]["items"] if item]
-    ends = sorted((end["job"] for end in values("out")), key=lambda job: job["key"])
+    ends = sorted((end["job"] for end in values("out")), key=itemgetter("key"))
     last = {ticket.split("-")[0]: ticket for ticket, _ in sorted(attempts, key=lambda attempt: attempt[1])}
     checks = {
         "puts complete": all(event["outcome"] == "Completed" for events in log.values() for event in events),
@@ -133,7 +134,7 @@ def case() -> Verdict:
             language, server = services.LANGUAGES[version % 3], dice.randrange(3)
             fault, delay = ("kill", "wipe", "pause")[(version + args.seed) % 3], dice.uniform(2, 8)
             workers[language].send_signal(signal.SIGSTOP)
-            change = background(partial(deploy, version) if version % 2 else move)
+            change = background(partial(deploy, version)) if version % 2 else background(move)
             time.sleep(delay)
             if fault == "pause":
                 c._signal(server, signal.SIGSTOP)
