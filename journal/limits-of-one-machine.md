@@ -31,8 +31,21 @@ The other cause is the host. Seconds in which it took 3 to 11 cores had a p99 ne
 | | Twelve client threads in place of eight | 400 | 69 | 37.7 | 11.2 | 9.7 | 1.05 |
 | After 57edca1 | Runs in rounds | 520 | 85 | 29.8 | 8.2 | 8.3 | 1.33 |
 | d7d7f5b | | 600 | 12,911 | 28.2 | 8.0 | 8.2 | 1.67 |
+| 60941f2 | 60 s each, with 1.2, 0.1 and 1.5 cores stolen | 500 | 122, 83, 799 | 28 to 32 | 7.7 to 9.0 | 8.0 | 1.29 |
 
 Batches grow with the rate, so part of each fall in cost is the higher rate's. **At 600 the disk is the limit**: 586 completed, a write took 3.2 ms, and 5.7 cores were idle.
+
+## One hot connector
+
+| Commit | Case | Offered | Completed | p99 | Limit |
+|---|---|---|---|---|---|
+| 0fa80a6 | `hot` | 200 | 178 | 4,260 | The engine |
+| 8598fbf | | 300 | All | 27 | |
+| b723b07, d7d7f5b | | 500 | 447, 451 | 7,176, 5,865 | Seconds at 200 with idle threads |
+| 7c86d29 | | 500 | 290 | 15,139 | No thread over 47% |
+| 60941f2, where a feed goes on as soon as it has room | | 400, 500 | All | 18, 40 | |
+| After 57edca1 | `hot-cut` | 200 | 179 | 4,456 | No thread over 45% |
+| d7d7f5b, which counts freed places for a round's time | | 200 | All | 39 | |
 
 ## Options for the disk
 

@@ -63,6 +63,7 @@ Two gaps seemed to matter more than any row:
 ## The rule
 
 **A run has exactly the steps that would have fired one by one.** Each keeps its id, its outcome and its place in the order of service. A run is only a shorter way to say them.
+That is the aim, and not quite the fact: [11 of 500 scripts](independent-check.md) differ in which steps fire or when, at a limit of memory or across a cut.
 So the checkers need no change, and the single step is the oracle: `RunsTest` plays one script with runs and without, and compares all that clients hear, step ids too.
 
 Steps with a reason, a partner, a refusal, an optional take, a cell or a keyed buffer stay single. They hold most of the protocol's subtlety and none of Quaymark's cut steps.
