@@ -14,7 +14,7 @@ record Generation(String cluster, long number) {
     /** What a request without one says. */
     static final Generation NEVER_RESUMED = new Generation("", Opening.FIRST_GENERATION);
 
-    private static final Pattern TEXT = Pattern.compile("(.{1,64})\\.([1-9a-f][0-9a-f]{0,15})");
+    private static final Pattern TEXT = Pattern.compile("(.+)\\.([1-9a-f][0-9a-f]{0,15})");
 
     static String textOf(Opened opened) {
         return opened.getCluster() + "." + Long.toHexString(opened.getGeneration());
