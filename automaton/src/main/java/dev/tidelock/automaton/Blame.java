@@ -64,9 +64,18 @@ final class Blame {
         int other = isPut(blamed) ? first(unproven.stream().filter(end -> !isPut(end) && !stays(end))) : Circuit.NONE;
         boolean cleared = other != Circuit.NONE
                 && unproven.cardinality() <= 2
-                && !all.hasAlternatives
+                && !hasRivals(failed, other)
                 && blocksNothing(failed, other);
         return new Colouring.Failure(blamed, cleared ? Circuit.NONE : other, fault);
+    }
+
+    /** Whether another step might make an argument that came from this end from another. */
+    private boolean hasRivals(Evaluation failed, int end) {
+        return failed.terms().stream().anyMatch(term -> {
+            Provenance argument = new Provenance(flow);
+            argument.trace(failed.atom(), term, List.of());
+            return argument.ends.get(end) && argument.hasAlternatives;
+        });
     }
 
     /** Whether the evaluation fails with every item behind the buffer's first too, so that setting that one aside would not help. */
