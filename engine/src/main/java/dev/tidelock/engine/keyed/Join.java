@@ -88,6 +88,9 @@ final class Join implements Kind {
     /** The inlets' items, in the order of their steps. */
     private final List<Arrival> arrivals = new ArrayList<>();
 
+    /** So many of the first arrivals are the store's last. One that is grouped in the record of its step is never stored. */
+    private int storedArrivals;
+
     /** Those that had yet to leave at the last {@link #absorb}. Unlike the queues, any thread may read this. */
     private long groups;
 
@@ -113,10 +116,23 @@ final class Join implements Kind {
                 .filter(Join::isClosed)
                 .sorted(Comparator.comparingLong(row -> -row.timeNanos))
                 .forEach(row -> outletOf(row).closed.add(row.id));
-        for (int input = 0; input < inlets.size(); input++) {
-            arrivals.addAll(Collections.nCopies((int) inlets.get(input).items.size(), new Arrival(0, input)));
-        }
+        restoreArrivals();
         countGroups();
+    }
+
+    /** An item with no stored place is newer than all that have one. */
+    private void restoreArrivals() {
+        int[] stored = new int[inlets.size()];
+        for (int input : table.store.arrivals()) {
+            arrivals.add(new Arrival(0, input));
+            stored[input]++;
+        }
+        storedArrivals = arrivals.size();
+        for (int input = 0; input < inlets.size(); input++) {
+            for (long item = stored[input]; item < inlets.get(input).items.size(); item++) {
+                arrivals.add(new Arrival(0, input));
+            }
+        }
     }
 
     @Override
@@ -129,6 +145,17 @@ final class Join implements Kind {
                 place--;
             }
             arrivals.add(place, new Arrival(stepId, end));
+            if (place < storedArrivals) {
+                storedArrivals = 0;
+            }
+        }
+    }
+
+    @Override
+    public void saveUnabsorbed() {
+        table.keepNewestArrivals(storedArrivals);
+        while (storedArrivals < arrivals.size()) {
+            table.addArrival(arrivals.get(storedArrivals++).input());
         }
     }
 
@@ -147,6 +174,8 @@ final class Join implements Kind {
             done++;
         }
         arrivals.subList(0, done).clear();
+        storedArrivals = Math.max(0, storedArrivals - done);
+        saveUnabsorbed();
         for (int input = 0; input < next.length; input++) {
             inlets.get(input).dropBefore(next[input]);
         }

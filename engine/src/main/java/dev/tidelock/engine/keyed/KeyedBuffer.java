@@ -155,7 +155,12 @@ public final class KeyedBuffer extends Region {
     }
 
     private void absorb() {
-        if (!absorbed && part.isAlive() && !isReliedOn()) {
+        if (absorbed || !part.isAlive()) {
+            return;
+        }
+        if (isReliedOn()) {
+            kind.saveUnabsorbed();
+        } else {
             working = true;
             absorbed = true;
             kind.absorb();

@@ -38,6 +38,9 @@ interface Kind {
     /** Takes in what steps have done. It is called before their record is cut, and also while the part is paused. */
     default void absorb() {}
 
+    /** Called in place of {@link #absorb} while that must wait. Stores what a later leader needs to do it alike. */
+    default void saveUnabsorbed() {}
+
     /** Does what is due, and fills the outlets. Returns the table's time at which it is next needed. */
     long advance();
 

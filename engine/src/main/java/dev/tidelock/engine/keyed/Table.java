@@ -95,6 +95,16 @@ final class Table {
         write(new Effect.DropRow(face, id));
     }
 
+    void addArrival(int input) {
+        part.write(new Effect.Arrival(face, input));
+    }
+
+    void keepNewestArrivals(int count) {
+        if (store.arrivals().size() > count) {
+            part.write(new Effect.DropArrivals(face, count));
+        }
+    }
+
     void pageOut(long id) {
         queues.getLast().write(new Effect.PageOut(face, id));
         weigh();

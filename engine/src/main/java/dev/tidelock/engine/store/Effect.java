@@ -247,6 +247,12 @@ public sealed interface Effect {
 
     record DropRows(int end) implements OnTable {}
 
+    /** Adds to {@link KeyedStore#arrivals}. */
+    record Arrival(int end, int input) implements OnTable {}
+
+    /** Drops all arrivals but the newest {@code kept}. */
+    record DropArrivals(int end, int kept) implements OnTable {}
+
     /**
      * Sets a table's clock and counts.
      *

@@ -65,6 +65,8 @@ public final class Format {
     static final int DROP_ROWS = 72;
     static final int TALLY = 73;
     static final int PAGE_OUT = 74;
+    static final int ARRIVAL = 77;
+    static final int DROP_ARRIVALS = 78;
     static final int STAMP = 50;
     static final int TAKE_SEALED = 51;
     static final int TAKE_FROM_SAME_CHUNK = 52;

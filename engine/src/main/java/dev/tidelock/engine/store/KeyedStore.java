@@ -8,7 +8,10 @@ import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -44,6 +47,7 @@ public final class KeyedStore {
     public final List<EndStore> inner;
 
     private final int inputs;
+    private final Deque<Integer> arrivals = new ArrayDeque<>(0);
     private TableRows rows = new TableRows();
     private Effect.Tally tally;
     private long rowHeapBytes;
@@ -80,6 +84,11 @@ public final class KeyedStore {
 
     public TableRows rows() {
         return rows;
+    }
+
+    /** The inputs of the items that wait in a join's inlets, in the order of their steps. */
+    public Collection<Integer> arrivals() {
+        return arrivals;
     }
 
     /** How many items, groups or jobs it holds. */
@@ -151,6 +160,7 @@ public final class KeyedStore {
     void describeTable(int face, Consumer<Effect> out) {
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
         rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
+        arrivals.forEach(input -> out.accept(new Effect.Arrival(face, input)));
     }
 
     void apply(Effect.OnTable effect) {
@@ -160,7 +170,14 @@ public final class KeyedStore {
             case Effect.PageOut page ->
                 put(rows.get(page.id()).pagedOutTo(outer.getLast().items()));
             case Effect.DropRow drop -> count(rows.remove(drop.id()), -1);
+            case Effect.Arrival arrival -> arrivals.add(arrival.input());
+            case Effect.DropArrivals drop -> {
+                while (arrivals.size() > drop.kept()) {
+                    arrivals.remove();
+                }
+            }
             case Effect.DropRows all -> {
+                arrivals.clear();
                 rows = new TableRows();
                 rowHeapBytes = 0;
                 heapItemBytes = 0;

@@ -128,6 +128,8 @@ public final class RecordReader {
             case Format.PAGE_OUT -> new Effect.PageOut(end(), number());
             case Format.DROP_ROW -> new Effect.DropRow(end(), number());
             case Format.DROP_ROWS -> new Effect.DropRows(end());
+            case Format.ARRIVAL -> new Effect.Arrival(end(), small());
+            case Format.DROP_ARRIVALS -> new Effect.DropArrivals(end(), small());
             case Format.TALLY -> new Effect.Tally(end(), number(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());

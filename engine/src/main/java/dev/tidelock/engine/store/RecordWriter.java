@@ -177,6 +177,8 @@ public final class RecordWriter {
             case Effect.PageOut page -> numbers(Format.PAGE_OUT, page.end(), page.id());
             case Effect.DropRow drop -> numbers(Format.DROP_ROW, drop.end(), drop.id());
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
+            case Effect.Arrival arrival -> numbers(Format.ARRIVAL, arrival.end(), arrival.input());
+            case Effect.DropArrivals drop -> numbers(Format.DROP_ARRIVALS, drop.end(), drop.kept());
             case Effect.Tally tally ->
                 numbers(Format.TALLY, tally.end(), tally.timeNanos(), tally.surplus(), tally.cursor());
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());

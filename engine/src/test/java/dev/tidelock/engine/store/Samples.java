@@ -125,6 +125,8 @@ final class Samples {
                 new Effect.DropRow(1, 5),
                 new Effect.Row(1, new TableRow(6, "7", 6, new long[] {0}, List.of(ORDER)), 0),
                 new Effect.PageOut(1, 6),
+                new Effect.Arrival(1, 1),
+                new Effect.DropArrivals(1, 0),
                 new Effect.Row(1, new TableRow(6, "7", 6, new long[] {0, 2}, List.of(Value.NULL)), 1),
                 new Effect.Tally(1, 6_000_000_000L, -1, 7),
                 new Effect.SkipTerms(32_000_000));

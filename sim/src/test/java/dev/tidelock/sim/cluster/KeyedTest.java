@@ -56,6 +56,13 @@ class KeyedTest {
         assertThat(seeds.decided()).isGreaterThan(56);
     }
 
+    @Test
+    void itemsThatWaitToBeGroupedKeepTheirOrderThroughAFailover() {
+        Seeds seeds = Seeds.run(Simulation::runKeyed, 724, 1);
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isEqualTo(1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "in=1 m=0 out=2"})
     void aDelayHoldsExactlyItsPlacesForItsTime(String placement) {
