@@ -1,4 +1,4 @@
-import { inDoubt, TidelockError } from "./errors.js";
+import { inDoubt, rulesOut, TidelockError } from "./errors.js";
 import { type Completed, Payload, type Taken, type Unknown } from "./values.js";
 import type { Call, Operation, Window, Word } from "./window.js";
 import { type CompletedRun, type NotCompleted, toError, toNumber, toStepId } from "./wire.js";
@@ -94,7 +94,7 @@ export class Answers {
     for (const operation of this.#window.operations.values()) {
       if (operation.reported) continue;
       if (operation.word === undefined || !this.#puts) {
-        operation.word = operation.firstSentAtMs === undefined ? error : doubt;
+        operation.word = operation.firstSentAtMs === undefined || rulesOut(error, operation.seq) ? error : doubt;
       }
       this.#report(operation, operation.word);
     }

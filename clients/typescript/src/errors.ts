@@ -33,8 +33,27 @@ export class TidelockError extends Error {
   }
 }
 
+/** The session's name was erased before its operations from `nextSeq` on happened. */
+export class ErasedError extends TidelockError {
+  constructor(
+    message: string,
+    readonly nextSeq: number,
+  ) {
+    super("FORGOTTEN", message);
+  }
+}
+
+/** The operation may have happened before its name was erased. */
+export class OutcomeErasedError extends TidelockError {}
+
+/** Whether the cluster said that the operation did not happen. */
+export function rulesOut(error: TidelockError, seq: number): boolean {
+  return error instanceof ErasedError && seq >= error.nextSeq;
+}
+
 /** What the end of a session by this error means for an operation that was sent and not answered. */
 export function inDoubt(error: TidelockError): TidelockError {
-  if (["SUPERSEDED", "FORGOTTEN", "OTHER_CLUSTER", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
+  if (error.code === "FORGOTTEN") return new OutcomeErasedError(error.code, error.message);
+  if (["SUPERSEDED", "OTHER_CLUSTER", "UNREACHABLE", "CLOSED"].includes(error.code)) return error;
   return new TidelockError("CLOSED", `the session ended before the outcome was known: ${error.message}`);
 }

@@ -110,6 +110,7 @@ export class SessionSettings {
   readonly forgetOnClose: boolean;
   readonly resume: boolean;
   readonly acceptsFeeds: boolean;
+  readonly ephemeral: boolean;
 
   /** The cluster erases a worker's name by itself, once the session is gone. */
   constructor({ client, startingAt, window = MAX_WINDOW, keepOutcomes = false }: SessionOptions, forWorker = false) {
@@ -123,6 +124,7 @@ export class SessionSettings {
     this.client = client ?? `${forWorker ? "tmp-ephemeral" : "tmp"}-${randomUUID()}`;
     // A worker's handlers would idle while a follower catches up.
     this.acceptsFeeds = !keepOutcomes && !forWorker;
+    this.ephemeral = forWorker;
     this.startingAt = startingAt;
     this.window = window;
     this.keepOutcomes = keepOutcomes;

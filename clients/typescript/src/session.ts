@@ -67,9 +67,9 @@ export class Session implements Listener {
     this.takers = new Takers(this.window);
     this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers);
     const acceptsFeeds = !puts && settings.acceptsFeeds;
-    const { client, resume } = settings;
+    const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";
-    this.#link = new Link(servers, { port, client, resume, acceptsFeeds, near }, this);
+    this.#link = new Link(servers, { port, client, resume, ephemeral, acceptsFeeds, near }, this);
     this.#link.askNext();
   }
 

@@ -2,7 +2,7 @@
 
 import type Long from "long";
 import { tidelock } from "../generated/ports.js";
-import { type Code, TidelockError } from "./errors.js";
+import { type Code, ErasedError, TidelockError } from "./errors.js";
 
 export type Request = tidelock.v1.Request.$Properties;
 export type Open = tidelock.v1.Open.$Properties;
@@ -49,5 +49,6 @@ const CODES: Partial<Record<number, Code>> = {
 };
 
 export function toError(error: tidelock.v1.Error.$Properties): TidelockError {
+  if (toNumber(error.nextSeq) > 0) return new ErasedError(error.message ?? "", toNumber(error.nextSeq));
   return new TidelockError(CODES[error.code ?? 0] ?? "INTERNAL", error.message ?? "");
 }

@@ -1,6 +1,6 @@
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { TidelockError } from "./errors.js";
+import { OutcomeErasedError, TidelockError } from "./errors.js";
 import { type Job, Lease } from "./lease.js";
 import type { Reader, Writer } from "./ports.js";
 import type { Payload } from "./values.js";
@@ -196,6 +196,8 @@ export class Worker {
       } catch (error) {
         if (!(error instanceof TidelockError)) throw error;
         if (error.code === "BAD_REQUEST" || error.code === "TOO_LARGE") return error.message;
+        // Under the next name, it could be put a second time.
+        if (error instanceof OutcomeErasedError) return undefined;
       }
     }
   }

@@ -3,7 +3,7 @@
 from typing import Protocol
 
 from tidelock import _ports_pb2 as wire
-from tidelock._errors import Code, TidelockError, from_wire, in_doubt
+from tidelock._errors import Code, TidelockError, from_wire, in_doubt, rules_out
 from tidelock._values import Completed, Payload, Refused, Unknown
 from tidelock._window import NEVER, Call, Operation, Window, Word
 
@@ -83,7 +83,8 @@ class Answers:
         for operation in self._window.operations.values():
             if not operation.reported:
                 if operation.word is None or not self._puts:
-                    operation.word = error if operation.first_sent_at is None else doubt
+                    undone = operation.first_sent_at is None or rules_out(error, operation.seq)
+                    operation.word = error if undone else doubt
                 self._report(operation, operation.word)
 
     def _reject(self, operation: Operation, error: TidelockError, now: float) -> None:

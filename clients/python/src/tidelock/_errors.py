@@ -42,16 +42,37 @@ class TidelockError(Exception):
         return self.message
 
 
+class ErasedError(TidelockError):
+    """The session's name was erased before its operations from `next_seq` on happened."""
+
+    next_seq: int
+
+
+class OutcomeErasedError(TidelockError):
+    """The operation may have happened before its name was erased."""
+
+
 _CODES = {number: Code.__members__.get(name, Code.INTERNAL) for name, number in wire.Error.Code.items()}
 _CODES[wire.Error.NO_SUCH_PORT] = Code.NOT_FOUND
 
 
 def from_wire(error: wire.Error) -> TidelockError:
+    if error.next_seq:
+        erased = ErasedError(Code.FORGOTTEN, error.message)
+        erased.next_seq = error.next_seq
+        return erased
     return TidelockError(_CODES.get(error.code, Code.INTERNAL), error.message)
+
+
+def rules_out(error: TidelockError, seq: int) -> bool:
+    """Whether the cluster said that the operation did not happen."""
+    return isinstance(error, ErasedError) and seq >= error.next_seq
 
 
 def in_doubt(error: TidelockError) -> TidelockError:
     """What the end of a session by this error means for an operation that was sent and not answered."""
-    if error.code in (Code.SUPERSEDED, Code.FORGOTTEN, Code.OTHER_CLUSTER, Code.UNREACHABLE, Code.CLOSED):
+    if error.code is Code.FORGOTTEN:
+        return OutcomeErasedError(error.code, error.message)
+    if error.code in (Code.SUPERSEDED, Code.OTHER_CLUSTER, Code.UNREACHABLE, Code.CLOSED):
         return error
     return TidelockError(Code.CLOSED, f"the session ended before the outcome was known: {error}")

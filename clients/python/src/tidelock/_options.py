@@ -90,6 +90,7 @@ class SessionOptions:
         self.window = window
         self.keep_outcomes = keep_outcomes
         self.accepts_feeds = not keep_outcomes
+        self.ephemeral = False
 
     @staticmethod
     def for_worker() -> "SessionOptions":
@@ -97,4 +98,5 @@ class SessionOptions:
         options = SessionOptions(None, None, MAX_WINDOW, False)
         options.client = f"tmp-ephemeral-{uuid.uuid4()}"
         options.accepts_feeds = False
+        options.ephemeral = True
         return options

@@ -21,7 +21,7 @@ class Completed(_message.Message):
     def __init__(self, first_seq: _Optional[int] = ..., steps: _Optional[_Iterable[int]] = ..., values: _Optional[_Iterable[bytes]] = ..., opaque: bool = ..., negotiated: bool = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["code", "generation", "message"]
+    __slots__ = ["code", "generation", "message", "next_seq"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BAD_REQUEST: Error.Code
@@ -33,6 +33,7 @@ class Error(_message.Message):
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     GONE: Error.Code
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     NO_SUCH_PORT: Error.Code
     OTHER_CLUSTER: Error.Code
     SUPERSEDED: Error.Code
@@ -43,7 +44,8 @@ class Error(_message.Message):
     code: Error.Code
     generation: int
     message: str
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ...) -> None: ...
+    next_seq: int
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., generation: _Optional[int] = ..., next_seq: _Optional[int] = ...) -> None: ...
 
 class Feed(_message.Message):
     __slots__ = ["first_seq", "most_bytes_per_second", "position", "server", "shard"]
@@ -72,10 +74,11 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "unreachable_leader"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "unreachable_leader"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    EPHEMERAL_FIELD_NUMBER: _ClassVar[int]
     FEED_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
@@ -90,6 +93,7 @@ class Open(_message.Message):
     accepts_feeds: bool
     client: str
     cluster: str
+    ephemeral: bool
     feed: Feed
     follows: int
     generation: int
@@ -101,7 +105,7 @@ class Open(_message.Message):
     reconnects: bool
     resume: bool
     unreachable_leader: str
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "relayed"]

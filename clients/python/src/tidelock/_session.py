@@ -7,6 +7,7 @@ Closing cancels what waits, then saves `done`, forgets the client, or leaves a n
 
 import asyncio
 import contextlib
+import copy
 import time
 from collections.abc import Callable, Iterable
 
@@ -83,6 +84,7 @@ class Session:
         self._closed_unopened = self._leave_sent = self._leave_answered = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
+        opening.ephemeral = options.ephemeral
         self._link = Link(servers, opening, self)
         # An idle session gets no ticks, so that it costs nothing.
         self._ticking = True
@@ -422,7 +424,7 @@ class Session:
             if promise.done():
                 continue
             if isinstance(word, TidelockError):
-                promise.set_exception(TidelockError(word.code, word.message))
+                promise.set_exception(copy.copy(word))
             else:
                 promise.set_result(word)
 

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import cast
 
-from tidelock._errors import Code, TidelockError
+from tidelock._errors import Code, OutcomeErasedError, TidelockError
 from tidelock._lease import Lease
 from tidelock._options import SessionOptions
 from tidelock._ports import Connection, new_call
@@ -193,6 +193,8 @@ class WorkerTasks:
                     await cast("asyncio.Future[None]", admission)
                 told = await outcome
                 return None if isinstance(told, Completed) else told.reason
+            except OutcomeErasedError:
+                return None  # Under the next name, it could be put a second time.
             except TidelockError as error:
                 if error.code in (Code.BAD_REQUEST, Code.TOO_LARGE):
                     return error.message

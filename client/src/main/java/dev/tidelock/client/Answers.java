@@ -114,7 +114,7 @@ final class Answers {
             if (slot.early != null && slot.early.value() == null) {
                 lastWord(seq, slot.early);
             } else {
-                lastWord(seq, new Failure(seq, slot.everSent ? inDoubt : error));
+                lastWord(seq, new Failure(seq, slot.everSent && !error.rulesOut(seq) ? inDoubt : error));
             }
         }
     }

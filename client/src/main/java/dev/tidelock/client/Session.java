@@ -95,6 +95,7 @@ final class Session implements Link.Listener {
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
+                .setEphemeral(options.expires())
                 .setNear(servers.options().addresses().get(0))
                 .build();
         link = new Link(servers, open, this);

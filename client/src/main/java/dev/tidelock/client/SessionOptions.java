@@ -10,9 +10,16 @@ import java.util.UUID;
  * @param window how many operations may be unanswered or, for a reader, unacknowledged
  * @param shared whether other sessions may use the name at once. Such a session never says {@code done}.
  * @param random whether each session draws a name of its own, in place of {@code client}
+ * @param expires whether the name is a worker's, which the cluster erases once the session is gone
  */
 public record SessionOptions(
-        String client, boolean forgetOnClose, long firstSeq, int window, boolean shared, boolean random) {
+        String client,
+        boolean forgetOnClose,
+        long firstSeq,
+        int window,
+        boolean shared,
+        boolean random,
+        boolean expires) {
     public static final int MAX_WINDOW = 32_768;
 
     private static final String EPHEMERAL_PREFIX = "tmp-ephemeral-";
@@ -27,6 +34,11 @@ public record SessionOptions(
         if (window < 1 || window > MAX_WINDOW) {
             throw new IllegalArgumentException("the window must be from 1 to " + MAX_WINDOW + ", not " + window);
         }
+    }
+
+    public SessionOptions(
+            String client, boolean forgetOnClose, long firstSeq, int window, boolean shared, boolean random) {
+        this(client, forgetOnClose, firstSeq, window, shared, random, false);
     }
 
     /**
@@ -55,11 +67,11 @@ public record SessionOptions(
         if (seq == 0) {
             throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
         }
-        return new SessionOptions(client, forgetOnClose, seq, window, shared, random);
+        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires);
     }
 
     public SessionOptions withWindow(int window) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random);
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires);
     }
 
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
@@ -69,12 +81,12 @@ public record SessionOptions(
 
     /** A worker's name, which the cluster erases by itself once the session is gone. */
     static SessionOptions ephemeral() {
-        return throwaway(EPHEMERAL_PREFIX + UUID.randomUUID());
+        return new SessionOptions(EPHEMERAL_PREFIX + UUID.randomUUID(), true, 1, MAX_WINDOW, false, false, true);
     }
 
     /** A worker's handlers would idle while a follower catches up. */
     boolean acceptsFeeds() {
-        return !shared && !client.startsWith(EPHEMERAL_PREFIX);
+        return !shared && !expires;
     }
 
     SessionOptions forOneSession() {

@@ -36,8 +36,19 @@ public final class TidelockException extends RuntimeException {
 
     private final Code code;
 
+    /** The session's operations from this seq on did not happen, though they were sent. 0 if that is not known. */
+    private final long nextSeq;
+
+    private final boolean outcomeErased;
+
     public TidelockException(Code code, String message) {
+        this(code, message, 0, false);
+    }
+
+    private TidelockException(Code code, String message, long nextSeq, boolean outcomeErased) {
         super(message);
+        this.nextSeq = nextSeq;
+        this.outcomeErased = outcomeErased;
         this.code = code;
     }
 
@@ -45,10 +56,21 @@ public final class TidelockException extends RuntimeException {
         return code;
     }
 
+    /** Whether the cluster said that the operation did not happen. */
+    boolean rulesOut(long seq) {
+        return nextSeq != 0 && seq >= nextSeq;
+    }
+
+    /** Whether the operation may have happened before its name was erased. */
+    boolean isOutcomeErased() {
+        return outcomeErased;
+    }
+
     /** What the end of a session by this error means for an operation that was sent and not answered. */
     TidelockException inDoubt() {
         return switch (code) {
-            case SUPERSEDED, FORGOTTEN, OTHER_CLUSTER, UNREACHABLE, CLOSED -> this;
+            case FORGOTTEN -> new TidelockException(code, String.valueOf(getMessage()), nextSeq, true);
+            case SUPERSEDED, OTHER_CLUSTER, UNREACHABLE, CLOSED -> this;
             default ->
                 new TidelockException(Code.CLOSED, "the session ended before the outcome was known: " + getMessage());
         };
@@ -70,7 +92,7 @@ public final class TidelockException extends RuntimeException {
             case OTHER_CLUSTER -> Code.OTHER_CLUSTER;
             default -> Code.INTERNAL;
         };
-        return new TidelockException(code, error.getMessage());
+        return new TidelockException(code, error.getMessage(), error.getNextSeq(), false);
     }
 
     static TidelockException of(Status status) {

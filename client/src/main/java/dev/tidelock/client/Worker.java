@@ -239,6 +239,9 @@ public final class Worker implements AutoCloseable {
         public void onError(long seq, TidelockException error) {
             if (error.code() == Code.BAD_REQUEST || error.code() == Code.TOO_LARGE) {
                 settle(error.getMessage());
+            } else if (error.isOutcomeErased()) {
+                // Under the next name, it could be put a second time.
+                settle(null);
             } else {
                 unanswered--;
                 unsent.add(this);

@@ -17,6 +17,9 @@ public interface Caller {
     /** Comes just before {@link #failed}, if the name is not in the generation that the opening {@linkplain Opening#follows follows}. */
     default void outdated(long current) {}
 
+    /** Comes just before {@link #failed}, if the port knows that an erased name's operations from {@code nextSeq} on did not happen. */
+    default void erased(long nextSeq) {}
+
     /** Outcomes are kept for {@code done < seq < nextSeq}; repeat or recall those operations to read them. */
     void opened(Operation operation, long nextSeq, long done);
 

@@ -27,13 +27,15 @@ public record Opening(Kind kind, boolean resume, long generation, long follows, 
         STREAM,
         /** A stream of a session that would send its open puts again on the next. */
         REPEATING_STREAM,
+        /** A worker's stream. If it is the first at its name, the name is erased once it is gone. */
+        EPHEMERAL_STREAM,
         /** One put or take. In a generation that has ended, it still gets the outcome of a settled operation. */
         OPERATION,
         /** Any other single request. */
         CALL;
 
         public boolean isStream() {
-            return this == STREAM || this == REPEATING_STREAM;
+            return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
     }
 

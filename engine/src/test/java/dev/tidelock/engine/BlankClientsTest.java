@@ -120,8 +120,22 @@ class BlankClientsTest {
         assertThat(clients()).containsExactlyInAnyOrder("tmp-ephemeral-disk", "tmp-ephemeral-disk", workersName(1));
     }
 
+    @Test
+    void aNameOfAWorkersFormStaysUnlessItsFirstOpeningAskedToExpire() {
+        String name = "tmp-ephemeral-" + new UUID(0, 1);
+        open("in", name).put(1, Value.NULL, 0);
+        run(MOMENT);
+        open("in", name, Opening.Kind.EPHEMERAL_STREAM).close();
+        run(MOMENT);
+        failOver();
+
+        run(Duration.ofSeconds(15));
+
+        assertThat(clients()).containsExactly(name);
+    }
+
     private static String workersName(int number) {
-        return "tmp-ephemeral-" + new UUID(0, number);
+        return "worker-" + number;
     }
 
     private void pass(String json, String client) {
@@ -146,7 +160,13 @@ class BlankClientsTest {
     }
 
     private Session open(String port, String client) {
-        return engine.open("c", port, client, false, new Listener());
+        Opening.Kind kind = client.startsWith("worker-") ? Opening.Kind.EPHEMERAL_STREAM : Opening.Kind.STREAM;
+        return open(port, client, kind);
+    }
+
+    private Session open(String port, String client, Opening.Kind kind) {
+        var opening = new Opening(kind, false, Opening.ANY_GENERATION, Opening.ANY_GENERATION, 0);
+        return engine.open("c", port, client, opening, new Listener());
     }
 
     private void failOver() {

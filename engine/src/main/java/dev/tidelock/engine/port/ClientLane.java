@@ -320,6 +320,10 @@ public final class ClientLane extends Lane {
     }
 
     void forget() {
+        if (EphemeralNames.isEphemeral(this)) {
+            long nextSeq = position();
+            sessions.forEach(session -> session.tell(caller -> caller.erased(nextSeq)));
+        }
         endSessions(Problem.FORGOTTEN, "the client has been erased");
         withdrawDetached();
         part.write(new Effect.Done(port.store.index(), id, position() - 1));

@@ -13,15 +13,12 @@ import java.util.stream.LongStream;
 /**
  * Erases one port's workers that are gone. {@link ClientLane} tells it when a session comes or goes.
  *
- * <p>A name is ephemeral if it has a worker's form, and a stream has given it its generation without resuming. Both are saved, so every leader and
+ * <p>A name is ephemeral if the stream that first opened it said so. That is saved, so every leader and
  * every later deployment knows it. A name that was resumed, or is used only over HTTP, is never so. An ephemeral one's outcomes may be dropped only
  * because the buffer still has each job that it leased. A name that holds any other item stays, for {@code collect}. Its outcomes
  * are never sealed, so that they can be told apart here.
  */
 final class EphemeralNames {
-    private static final String PREFIX = "tmp-ephemeral-";
-    private static final int UUID_CHARS = 36;
-
     /** A worker that reconnects in this time still gets the jobs that were on their way, which would otherwise wait out their leases. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -29,21 +26,14 @@ final class EphemeralNames {
     private final SequencedMap<ClientLane, Timers.Timer> absent = new LinkedHashMap<>(0);
 
     static boolean isEphemeral(ClientLane lane) {
-        return hasWorkersName(lane) && lane.port.generations.isFromStream(lane);
-    }
-
-    static boolean hasWorkersName(ClientLane lane) {
-        String name = lane.ledger.client();
-        return name.length() == PREFIX.length() + UUID_CHARS && name.startsWith(PREFIX);
+        return lane.port.generations.isEphemeral(lane);
     }
 
     /** The lane's grace runs afresh from now if it has no session. */
     void review(ClientLane lane) {
-        if (hasWorkersName(lane)) {
-            remove(lane);
-            if (lane.sessions.isEmpty() && isEphemeral(lane)) {
-                absent.put(lane, lane.part.context.timers.after(GRACE_NANOS, () -> expire(lane)));
-            }
+        remove(lane);
+        if (lane.sessions.isEmpty() && isEphemeral(lane)) {
+            absent.put(lane, lane.part.context.timers.after(GRACE_NANOS, () -> expire(lane)));
         }
     }
 
@@ -66,6 +56,9 @@ final class EphemeralNames {
         lane.whenErasable(() -> {
             boolean stillGone = lane.sessions.isEmpty() && isEphemeral(lane) && !absent.containsKey(lane);
             if (stillGone && lane.part.isOpen() && lane.port.lane(lane.id) == lane && holdsNothingOfValue(lane)) {
+                if (lane.port.operation() == Operation.PUT) {
+                    lane.port.generations.noteExpiry(lane);
+                }
                 lane.forget();
             }
         });

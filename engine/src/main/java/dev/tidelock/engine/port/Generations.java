@@ -45,6 +45,10 @@ final class Generations {
     /** Whether the session may open, given the generation {@linkplain #atOpening of} its name. If not, it has been ended. */
     boolean admit(PortSession session, String client, long current, Opening opening) {
         if (opening.resume() ? wasReplaced(client, opening.generation()) : !continues(opening, current)) {
+            Effect.Expiry expiry = stored.expiry(key(client, opening.generation()));
+            if (expiry != null) {
+                session.tell(caller -> caller.erased(expiry.nextSeq()));
+            }
             dismiss(session, current);
             return false;
         }
@@ -63,13 +67,19 @@ final class Generations {
     /** A reader that has not resumed pins nothing: it can double no item, and many are killed as they wait for their first. */
     boolean pins(Opening opening, long generation) {
         return opening.resume()
+                || opening.kind() == Opening.Kind.EPHEMERAL_STREAM
                 || (opening.kind().isStream() && generation != FIRST_GENERATION)
                 || (opening.kind() == Opening.Kind.REPEATING_STREAM && port.operation() == Operation.PUT);
     }
 
-    /** Whether a stream has given the lane a generation of its own, which no resume has replaced. */
-    boolean isFromStream(ClientLane lane) {
-        return of(lane) != FIRST_GENERATION && isPristine(of(lane));
+    /** Whether the lane's first opening said so, and it has not been resumed since. */
+    boolean isEphemeral(ClientLane lane) {
+        return stored.isEphemeral(lane.id) && isPristine(of(lane));
+    }
+
+    /** The lane is about to be erased behind its session, which may come back to ask how far it had got. */
+    void noteExpiry(ClientLane lane) {
+        lane.part.write(new Effect.Expiry(port.store.index(), key(lane.ledger.client(), of(lane)), lane.position()));
     }
 
     boolean isPinned(ClientLane lane) {
@@ -114,8 +124,10 @@ final class Generations {
             begin(lane, shown == ANY_GENERATION ? unique() : shown, 1);
             return true;
         }
-        // An ephemeral name may be erased behind its session, which must then hear so.
-        boolean pinning = pins(opening, current) || (opening.kind().isStream() && EphemeralNames.hasWorkersName(lane));
+        if (opening.kind() == Opening.Kind.EPHEMERAL_STREAM && current == FIRST_GENERATION && lane.position() == 1) {
+            lane.part.write(new Effect.Ephemeral(port.store.index(), lane.id));
+        }
+        boolean pinning = pins(opening, current);
         // A generation of its own ends with its ledger, whatever else the port remembers of the name.
         long joined = pinning && current == FIRST_GENERATION ? -(unique() | 1) : current;
         long pins = stored.pins(lane.id);

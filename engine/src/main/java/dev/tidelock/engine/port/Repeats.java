@@ -112,6 +112,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void erased(long nextSeq) {
+        pass(listener -> listener.erased(nextSeq));
+    }
+
+    @Override
     public void opened(Operation operation, long nextSeq, long done) {
         pass(listener -> listener.opened(operation, nextSeq, done));
     }

@@ -90,6 +90,12 @@ public sealed interface Effect {
     /** Remembers a generation for which no ledger stands. {@code key} is a hash, and only the latest keys are kept. */
     record Tombstone(int end, long key, long generation) implements Effect {}
 
+    /** The client has asked to be erased once it is gone. */
+    record Ephemeral(int end, int lane) implements Effect {}
+
+    /** An ephemeral writer was erased with that next seq. {@code key} is a hash, and only the latest keys are kept. */
+    record Expiry(int end, long key, long nextSeq) implements Effect {}
+
     /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. */
     record NamesPage(int end, long number, long keys, ByteString bits) implements Effect {}
 

@@ -55,6 +55,8 @@ public final class Format {
     static final int CREDIT = 35;
     static final int REVISION = 36;
     static final int NAMES_PAGE = 60;
+    static final int EPHEMERAL = 61;
+    static final int EXPIRY = 62;
     static final int PEER_RECOVERY = 37;
     static final int SAVE_AT = 39;
     static final int SEAL = 41;

@@ -278,6 +278,8 @@ public final class PartStore {
             case Effect.ForgetClient forget -> ends.get(forget.end()).forget(forget.lane());
             case Effect.Generation next -> ends.get(next.end()).generations().set(next);
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
+            case Effect.Ephemeral name -> ends.get(name.end()).generations().add(name);
+            case Effect.Expiry expiry -> ends.get(expiry.end()).generations().add(expiry);
             case Effect.NamesPage page ->
                 ends.get(page.end()).generations().former().set(page);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());

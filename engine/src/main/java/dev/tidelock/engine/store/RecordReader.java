@@ -152,6 +152,8 @@ public final class RecordReader {
             case Format.PINNED_GENERATION -> new Effect.Generation(end(), small(), number(), 1);
             case Format.SHARED_GENERATION -> new Effect.Generation(end(), small(), number(), number());
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
+            case Format.EPHEMERAL -> new Effect.Ephemeral(end(), small());
+            case Format.EXPIRY -> new Effect.Expiry(end(), number(), number());
             case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), in.readBytes());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());

@@ -12,6 +12,9 @@ public final class StoredGenerations {
     /** Each copy drops the oldest by itself. A later release may raise this, since a tombstone that lasts longer stays true. */
     public static final int TOMBSTONES = 1024;
 
+    /** So few that they count as part of the port, and not against the shard's memory. */
+    private static final int EXPIRIES = 256;
+
     /** How many tombstones take the memory of one page of names. */
     private static final int TOMBSTONES_PER_PAGE = 40;
 
@@ -20,6 +23,8 @@ public final class StoredGenerations {
 
     private final Map<Integer, Effect.Generation> byLane = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Tombstone> tombstones = new LinkedHashMap<>(0);
+    private final Map<Integer, Effect.Ephemeral> ephemeral = new LinkedHashMap<>(0);
+    private final SequencedMap<Long, Effect.Expiry> expiries = new LinkedHashMap<>(0);
     private final FormerNames former = new FormerNames();
 
     public long of(int lane) {
@@ -34,6 +39,14 @@ public final class StoredGenerations {
 
     public Effect.@Nullable Tombstone tombstone(long key) {
         return tombstones.get(key);
+    }
+
+    public boolean isEphemeral(int lane) {
+        return !ephemeral.isEmpty() && ephemeral.containsKey(lane);
+    }
+
+    public Effect.@Nullable Expiry expiry(long key) {
+        return expiries.get(key);
     }
 
     public int tombstones() {
@@ -59,6 +72,18 @@ public final class StoredGenerations {
 
     void forget(int lane) {
         byLane.remove(lane);
+        ephemeral.remove(lane);
+    }
+
+    void add(Effect.Ephemeral name) {
+        ephemeral.put(name.lane(), name);
+    }
+
+    void add(Effect.Expiry expiry) {
+        expiries.putLast(expiry.key(), expiry);
+        if (expiries.size() > EXPIRIES) {
+            expiries.pollFirstEntry();
+        }
     }
 
     void add(Effect.Tombstone tombstone) {
@@ -78,5 +103,7 @@ public final class StoredGenerations {
         former.describe(end, out);
         byLane.values().forEach(out);
         tombstones.values().forEach(out);
+        ephemeral.values().forEach(out);
+        expiries.values().forEach(out);
     }
 }

@@ -51,6 +51,7 @@ final class Answers implements Caller {
     private long doneAwaited;
     private long generation;
     private long generationToFollow;
+    private long nextSeqAtErasure;
     private long timedSeq;
     private long timedSinceNanos;
 
@@ -100,6 +101,11 @@ final class Answers implements Caller {
     @Override
     public void outdated(long current) {
         generationToFollow = current;
+    }
+
+    @Override
+    public void erased(long nextSeq) {
+        nextSeqAtErasure = nextSeq;
     }
 
     @Override
@@ -153,7 +159,10 @@ final class Answers implements Caller {
 
     @Override
     public void failed(Problem problem, String message) {
-        urgentResponse(0).setError(failure(problem).error(message).toBuilder().setGeneration(generationToFollow));
+        urgentResponse(0)
+                .setError(failure(problem).error(message).toBuilder()
+                        .setGeneration(generationToFollow)
+                        .setNextSeq(nextSeqAtErasure));
         failed = true;
     }
 

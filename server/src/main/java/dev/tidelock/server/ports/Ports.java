@@ -130,6 +130,9 @@ public final class Ports {
      */
     public @Nullable ShardSession open(
             PortClient client, Route route, Executor thread, Consumer<PortResponse> listener) {
+        if (client.open().getEphemeral()) {
+            return open(client, Opening.Kind.EPHEMERAL_STREAM, route, thread, listener);
+        }
         boolean repeatsPuts = client.open().getReconnects() && client.operation() != Operation.TAKE;
         return open(client, repeatsPuts ? Opening.Kind.REPEATING_STREAM : Opening.Kind.STREAM, route, thread, listener);
     }
