@@ -12,6 +12,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import java.util.function.Consumer;
 
@@ -63,6 +64,8 @@ public interface ClusterAdmin {
 
     /** Has a server lead nothing, and waits a few seconds for its leads to move. */
     Membership.Reply demote(Membership.Demote request);
+
+    Upgrade.Reply upgrade(Upgrade request);
 
     /** Drains a server, which may be down, and then forgets it. */
     Membership.Reply remove(Membership.Remove request);

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
@@ -16,10 +17,10 @@ public interface Member extends Venue, AutoCloseable {
     /**
      * Starts listening and returns, without waiting for any other server. The caller closes the loop, after this.
      *
-     * @throws IOException if the address or the data folder is in use, or the folder belongs to another server
+     * @throws IOException if the address or the data folder is in use, or the folder belongs to another server or needs a later release
      */
     static Member start(MemberConfig config, ServerLoop loop) throws IOException {
-        return RunningMember.start(config, loop, Disk.LOCAL);
+        return RunningMember.start(config, loop, Disk.LOCAL, Release.newestLevel());
     }
 
     /** Answers other servers' requests under {@code name}, and returns the means to ask them the same. */
@@ -45,7 +46,10 @@ public interface Member extends Venue, AutoCloseable {
     /** The figures of this server alone, at most a second old. Never blocks. */
     List<Reading> readings();
 
-    /** Completes, with the reason, if this server should stop because it was removed from the cluster. */
+    /**
+     * Completes, with the reason, if this server should stop because it was removed from the cluster. Fails with an {@link
+     * IOException} if it should stop because the cluster needs a later release.
+     */
     CompletableFuture<String> stopped();
 
     /** Hands over the shards that it leads, if their other copies answer promptly, and stops. */

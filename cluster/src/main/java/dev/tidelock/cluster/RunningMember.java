@@ -11,6 +11,7 @@ import dev.tidelock.cluster.control.Adoption;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.control.ForeignFolder;
+import dev.tidelock.cluster.control.LevelGuard;
 import dev.tidelock.cluster.control.Quarantine;
 import dev.tidelock.cluster.control.StartCheck;
 import dev.tidelock.cluster.load.Audience;
@@ -36,6 +37,7 @@ import dev.tidelock.cluster.shard.Tally;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.shard.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
@@ -63,6 +65,7 @@ final class RunningMember implements Member {
     private final WarmUps warmUps;
     private final Steward steward;
     private final Follower follower;
+    private final LevelGuard levelGuard;
     private final StartCheck startCheck;
     private final Quarantine quarantine;
     private final Directory directory;
@@ -70,21 +73,23 @@ final class RunningMember implements Member {
     private final Meter meter;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
 
-    static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk) throws IOException {
+    static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk, int newestLevel) throws IOException {
         Closer pieces = Closer.create();
         try {
-            return new RunningMember(config, loop, disk, pieces);
+            return new RunningMember(config, loop, disk, newestLevel, pieces);
         } catch (IOException | RuntimeException e) {
             pieces.close();
             throw e;
         }
     }
 
-    private RunningMember(MemberConfig config, ServerLoop loop, Disk disk, Closer pieces) throws IOException {
+    private RunningMember(MemberConfig config, ServerLoop loop, Disk disk, int newestLevel, Closer pieces)
+            throws IOException {
         this.pieces = pieces;
         self = config.self();
         DataFolder folder = new DataFolder(disk, config.dataDirectory(), self.id());
         pieces.register(folder::close);
+        Levels levels = LevelGuard.atStart(folder, newestLevel);
         Catalog stored = folder.load();
         CatalogView view = new CatalogView(Catalog.EMPTY);
         transport = Transport.start(
@@ -95,7 +100,8 @@ final class RunningMember implements Member {
                         config.listen(),
                         self.peer(),
                         config.tls(),
-                        config.proxy()));
+                        config.proxy(),
+                        levels));
         pieces.register(transport::close);
         Replication replication = Replication.start(
                 transport,
@@ -108,10 +114,12 @@ final class RunningMember implements Member {
         pieces.register(services::close);
         Calls calls = new Calls(transport);
         pieces.register(calls::close);
+        levelGuard = new LevelGuard(folder, transport, view);
+        levelGuard.start(calls);
 
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
-        Controller controller = new Controller(config, view, calls, leaderCalls, leaders);
+        Controller controller = new Controller(config, view, calls, leaderCalls, leaders, newestLevel);
         Tally tally = new Tally();
         copies = new Copies(
                 transport,
@@ -149,7 +157,7 @@ final class RunningMember implements Member {
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally, audience, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
-        new Queries(copies, this::fault, slowWatch).serve(calls);
+        new Queries(copies, this::fault, slowWatch, newestLevel).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
         new Loads(self.id(), copies, view, follower::refresh).serve(calls);
@@ -252,7 +260,7 @@ final class RunningMember implements Member {
 
     @Override
     public CompletableFuture<String> stopped() {
-        return follower.turnedAway().copy();
+        return follower.turnedAway().applyToEither(levelGuard.shutOut(), reason -> reason);
     }
 
     /** Stops without a word to the other servers, as a crash does. */

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.ReplicationOptions;
 import dev.tidelock.replication.storage.Disk;
@@ -49,6 +50,9 @@ final class TestCluster implements AutoCloseable {
     /** For servers whose site is not the first letter of their id. */
     final Map<String, String> sites = new ConcurrentHashMap<>();
 
+    /** For servers that are to run as a later release. */
+    final Map<String, Integer> newestLevels = new ConcurrentHashMap<>();
+
     private final Path directory;
     private final Map<String, Integer> ports = new LinkedHashMap<>();
     private final Map<String, RunningMember> running = new ConcurrentSkipListMap<>();
@@ -86,7 +90,8 @@ final class TestCluster implements AutoCloseable {
                         RunningMember.start(
                                 config(id, folder(id)),
                                 loops.computeIfAbsent(id, _ -> ServerLoop.start()),
-                                disks.getOrDefault(id, Disk.LOCAL)));
+                                disks.getOrDefault(id, Disk.LOCAL),
+                                newestLevels.getOrDefault(id, Release.newestLevel())));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

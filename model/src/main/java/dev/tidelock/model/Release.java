@@ -10,6 +10,14 @@ public final class Release {
     /** As the build wrote it down. */
     public static final String VERSION = read();
 
+    /**
+     * The newest level of formats that it reads and writes. A release that changes what servers store or send each other takes the
+     * next, and writes as before until the catalog names that. docs/architecture.md has the rules.
+     */
+    public static int newestLevel() {
+        return 1;
+    }
+
     private Release() {}
 
     private static String read() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * A {@link Messenger} that reaches servers by their addresses. An array belongs to the transport once it is passed in,
@@ -28,6 +29,14 @@ public interface Transport extends Messenger, AutoCloseable {
 
     /** Names the cluster, for a server that learns it only by joining. Other clusters are refused from then on. */
     void setClusterId(String clusterId);
+
+    Levels levels();
+
+    /** From now on, hears nothing from servers that cannot read this level, even on a connection that is open. */
+    void requireLevel(int level);
+
+    /** Hears, on the loop, of each level that a server of this cluster requires, and this one cannot read. */
+    void onLaterLevel(IntConsumer listener);
 
     /** Adds or changes an entry of the address book. A server that has dialled this one needs no entry. */
     void setAddress(String serverId, String address);

@@ -19,11 +19,12 @@ public record TransportOptions(
         InetSocketAddress listen,
         @Nullable String advertisedAddress,
         @Nullable Tls tls,
-        @Nullable InetSocketAddress proxy) {
+        @Nullable InetSocketAddress proxy,
+        Levels levels) {
 
     /** Plain TCP with no proxy. */
     public TransportOptions(String clusterId, String serverId, InetSocketAddress listen) {
-        this(clusterId, serverId, listen, null, null, null);
+        this(clusterId, serverId, listen, null, null, null, Levels.ONLY_FIRST);
     }
 
     /**

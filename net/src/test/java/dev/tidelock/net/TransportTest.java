@@ -66,8 +66,8 @@ class TransportTest {
 
     private Transport start(String id, TransportOptions.@Nullable Tls tls, @Nullable TestProxy proxy)
             throws IOException {
-        Transport transport =
-                start(new TransportOptions("harbour", id, ANY_PORT, null, tls, proxy == null ? null : proxy.address()));
+        Transport transport = start(new TransportOptions(
+                "harbour", id, ANY_PORT, null, tls, proxy == null ? null : proxy.address(), Levels.ONLY_FIRST));
         if (proxy != null) {
             proxy.name(transport.address(), id);
         }
@@ -387,6 +387,28 @@ class TransportTest {
                 },
                 loop);
         assertThat(trusted).succeedsWithin(PATIENCE).isEqualTo(true);
+    }
+
+    @Test
+    void releasesTalkUntilOneRequiresALevelThatTheOtherLacks() throws IOException {
+        Transport earlier = start("a");
+        Transport later = start(new TransportOptions("harbour", "b", ANY_PORT, null, null, null, new Levels(1, 2)));
+        List<Integer> heard = new CopyOnWriteArrayList<>();
+        earlier.onLaterLevel(heard::add);
+        assertAnswers(earlier, "b");
+
+        later.requireLevel(2);
+        failureOf(ping(earlier, "b")).isInstanceOf(IOException.class);
+        failureOf(later.identify(earlier.address(), PATIENCE)).withMessageContaining("its release cannot read level 2");
+        eventually(
+                () -> failureOf(ping(earlier, "b")).withMessageContaining("this server's release cannot read level 2"));
+
+        for (String cluster : List.of("", "another")) {
+            Transport outsider =
+                    start(new TransportOptions(cluster, "c", ANY_PORT, null, null, null, new Levels(3, 3)));
+            failureOf(outsider.identify(earlier.address(), PATIENCE)).isInstanceOf(IOException.class);
+        }
+        assertThat(heard).containsOnly(2);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.net.Await;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
@@ -40,7 +41,8 @@ final class BenchmarkServer implements StateMachine {
                         new InetSocketAddress(loopback, 0),
                         null,
                         null,
-                        proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort)));
+                        proxyPort == 0 ? null : new InetSocketAddress(loopback, proxyPort),
+                        Levels.ONLY_FIRST));
         Replication replication = Replication.start(
                 transport, Disk.LOCAL, Path.of(arguments[1]), ReplicationOptions.DEFAULT, (_, _) -> List.of());
         var server = new BenchmarkServer();

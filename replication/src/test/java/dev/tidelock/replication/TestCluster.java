@@ -4,6 +4,7 @@ import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.net.Await;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.TestProxy;
 import dev.tidelock.net.Transport;
@@ -103,7 +104,7 @@ final class TestCluster implements AutoCloseable {
         var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var transport = Transport.start(
                 loops.computeIfAbsent(id, _ -> ServerLoop.start()),
-                new TransportOptions("test", id, listen, null, null, proxy.address()));
+                new TransportOptions("test", id, listen, null, null, proxy.address(), Levels.ONLY_FIRST));
         proxy.name(transport.address(), id);
         Stream.concat(running.values().stream().map(Server::transport), witnesses.values().stream())
                 .forEach(other -> {

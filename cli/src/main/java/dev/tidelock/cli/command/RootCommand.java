@@ -60,6 +60,7 @@ public final class RootCommand {
             RestoreCommand.class,
             BalancerCommand.class,
             DemoteCommand.class,
+            UpgradeCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             RecoverCommand.class,

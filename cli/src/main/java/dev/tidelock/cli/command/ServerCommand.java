@@ -1,5 +1,6 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.base.Throwables;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.memory.HeapSizer;
 import dev.tidelock.server.ServerConfig;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -108,7 +110,11 @@ final class ServerCommand implements Callable<Integer> {
         if (Boolean.getBoolean("tidelock.heap.elastic")) {
             HeapSizer.start(server::holdsCopies);
         }
-        Output.note("Stopping: " + server.stopped().join());
+        try {
+            Output.note("Stopping: " + server.stopped().join());
+        } catch (CompletionException e) {
+            throw Failure.badInput(String.valueOf(Throwables.getRootCause(e).getMessage()));
+        }
         return 0;
     }
 

@@ -88,6 +88,10 @@ final class StatusCommand implements Callable<Integer> {
     private void print(Status.Reply status) {
         Output.line(headline(status));
         problems(status).forEach(problem -> Output.line("  " + problem));
+        if (status.servers().stream()
+                .anyMatch(server -> server.newestLevel() != null && server.newestLevel() > status.level())) {
+            Output.line("  An upgrade is under way: `tidelock upgrade` says what is left.");
+        }
         long full = status.connectors().stream()
                 .flatMap(each -> each.backlogs().stream())
                 .filter(backlog -> backlog.limit() == BufferBacklog.Limit.PLACES)

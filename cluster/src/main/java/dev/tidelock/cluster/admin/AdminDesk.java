@@ -18,6 +18,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -293,6 +294,11 @@ public final class AdminDesk implements ClusterAdmin {
     @Override
     public Balance.Reply balance(Balance request) {
         return change(Controller.BALANCE, Subject.BALANCER, request, DEPLOY_PATIENCE);
+    }
+
+    @Override
+    public Upgrade.Reply upgrade(Upgrade request) {
+        return change(Controller.UPGRADE, Subject.UPGRADE, request, DEPLOY_PATIENCE);
     }
 
     @Override

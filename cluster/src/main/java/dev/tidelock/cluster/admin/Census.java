@@ -122,6 +122,7 @@ final class Census {
                 shards.values().stream().filter(shard -> shard.leader() == null).count();
         return new Status.Reply(
                 self,
+                catalog.level(),
                 members.stream()
                         .sorted(Comparator.comparing(Enrolment::server, Server.IN_ORDER))
                         .map(this::status)
@@ -221,6 +222,7 @@ final class Census {
                 state(enrolment),
                 slow == null ? null : slow.words(),
                 survey == null ? enrolment.version() : survey.release(),
+                survey == null ? null : survey.newestLevel(),
                 Subject.server(server.id()).versionIn(catalog));
     }
 

@@ -9,6 +9,7 @@ public record Status(@Nullable String connector) {
      * The cluster as the asked server can see it. The counts include the catalog.
      *
      * @param answeredBy the id of that server
+     * @param level of the formats in use
      * @param underReplicated shards with a copy that is missing or has not caught up
      * @param unavailable shards with no leader
      * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
@@ -16,6 +17,7 @@ public record Status(@Nullable String connector) {
      */
     public record Reply(
             String answeredBy,
+            int level,
             List<ServerStatus> servers,
             int underReplicated,
             int unavailable,
@@ -30,6 +32,7 @@ public record Status(@Nullable String connector) {
      * @param state "active", "slow", "demoted", "draining" or "away". A slow or demoted server leads only where no other
      *     can, and an away server's copies are being made again elsewhere.
      * @param reason why it is slow, in words; null if it is not
+     * @param newestLevel of the formats that its release has; null if it did not answer
      */
     public record ServerStatus(
             String id,
@@ -41,6 +44,7 @@ public record Status(@Nullable String connector) {
             String state,
             @Nullable String reason,
             String version,
+            @Nullable Integer newestLevel,
             String ifVersion) {}
 
     /**

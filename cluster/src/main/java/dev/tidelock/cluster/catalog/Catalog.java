@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.net.Levels;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public record Catalog(
 
     /** Followed by a server's id, the setting that says whether an operator has demoted it. */
     static final String DEMOTED = "demoted ";
+
+    /** The setting that holds the {@link #level}. */
+    static final String LEVEL = "level";
 
     public Catalog {
         if (format < 1 || format > FORMAT) {
@@ -117,6 +121,12 @@ public record Catalog(
                 shards,
                 deployments,
                 settings.merge(new Table<>(Map.of(History.FORMER_IDS, former))));
+    }
+
+    /** The level of formats that servers may write and send. Every member can read it. */
+    public int level() {
+        String level = settings.get(LEVEL);
+        return level == null ? Levels.FIRST : Integer.parseInt(level);
     }
 
     public boolean balancing() {

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.net.Levels;
 import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.Seal;
@@ -22,10 +23,13 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's folder, locked while it runs: its view of the catalog, and a folder for its Raft groups. */
+/** A server's folder, locked while it runs: its view of the catalog, its level of formats, and a folder for its Raft groups. */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final String VIEW = "catalog.json.gz";
+
+    /** An empty file, whose name ends in the level, so that every release can read it and no flipped bit can change it. */
+    private static final String LEVEL = "level-";
 
     private record Stored(String server, Catalog catalog) {}
 
@@ -33,6 +37,9 @@ public final class DataFolder implements AutoCloseable {
     private final Path directory;
     private final String server;
     private final FileChannel lock;
+
+    /** By this run. A file that an earlier one left may not have been synced. */
+    private int savedLevel = Levels.FIRST;
 
     public DataFolder(Path directory, String server) throws IOException {
         this(Disk.LOCAL, directory, server);
@@ -82,6 +89,24 @@ public final class DataFolder implements AutoCloseable {
         return Streams.stream(MoreFiles.fileTraverser().breadthFirst(groups()))
                 .mapToLong(path -> path.toFile().length())
                 .sum();
+    }
+
+    /** The level of formats that a release must read in order to run on this folder. */
+    public int level() throws IOException {
+        return disk.list(directory).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> name.matches(LEVEL + "[1-9][0-9]{0,8}"))
+                .mapToInt(name -> Integer.parseInt(name.substring(LEVEL.length())))
+                .max()
+                .orElse(Levels.FIRST);
+    }
+
+    /** Shuts out, for good, the releases that cannot read this level. */
+    public synchronized void requireLevel(int level) throws IOException {
+        if (level > savedLevel) {
+            disk.replace(directory.resolve(LEVEL + level), new byte[0]);
+            savedLevel = level;
+        }
     }
 
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
@@ -138,6 +163,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public void save(Catalog catalog) throws IOException {
+        requireLevel(catalog.level());
         disk.replace(
                 directory.resolve(VIEW),
                 Codec.pack(new Stored(server, catalog.inPresentFormat())).toByteArray());

@@ -124,6 +124,12 @@ public final class Edit {
         deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
     }
 
+    public void raiseLevel(int level) {
+        if (level > base.level()) {
+            set(Catalog.LEVEL, Integer.toString(level));
+        }
+    }
+
     public void setBalancing(boolean on) {
         set(Catalog.BALANCING, Boolean.toString(on));
     }

@@ -16,6 +16,8 @@ public record Subject(String label, ToLongFunction<Catalog> stamp, Consumer<Cata
     public static final Subject BALANCER = new Subject("the balancer", _ -> 1, _ -> {});
     public static final Subject RESTORE = new Subject("the restore", _ -> 1, _ -> {});
 
+    public static final Subject UPGRADE = new Subject("the upgrade", _ -> 1, _ -> {});
+
     private static final int ID_LENGTH = 500;
 
     /** The version of what exists, and has not been named by a call. */

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Enrolment;
@@ -85,6 +86,9 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
 
+    public static final Method<Upgrade, Upgrade.Reply> UPGRADE =
+            new Method<>("upgrade", Upgrade.class, Upgrade.Reply.class);
+
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
     static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
 
@@ -125,10 +129,13 @@ public final class Controller implements Copy.CatalogDuty {
     private final LeaderCalls leaders;
     private final Leaders claims;
     private final Absences absences;
+    private final int newestLevel;
 
     private volatile @Nullable Term current;
 
-    public Controller(MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders, Leaders claims) {
+    public Controller(
+            MemberConfig config, CatalogView view, Calls calls, LeaderCalls leaders, Leaders claims, int newestLevel) {
+        this.newestLevel = newestLevel;
         this.claims = claims;
         this.config = config;
         this.view = view;
@@ -213,6 +220,10 @@ public final class Controller implements Copy.CatalogDuty {
                 BALANCE,
                 request -> request.on() == null ? null : Subject.BALANCER,
                 (term, request, _) -> term.balancing().set(request));
+        serveChange(
+                UPGRADE,
+                request -> request.finish() ? Subject.UPGRADE : null,
+                (term, request, _) -> new Upgrades(term.writer(), calls).answer(request));
         serve(Recoveries.RESUMED, (term, resumed) -> {
             term.writer().update(edit -> edit.noteResumed(resumed.shard(), resumed.recovery()));
             return true;
@@ -424,6 +435,7 @@ public final class Controller implements Copy.CatalogDuty {
             if (edit.base().version() == 0) {
                 LOG.info("Founding a cluster with {}", founders);
                 edit.nameCluster(UUID.randomUUID().toString());
+                edit.raiseLevel(newestLevel);
                 edit.put(Shard.of(Shard.CATALOG, "", false, null, founders));
             }
         });

@@ -98,7 +98,8 @@ public final class Queries {
             @Nullable String fault,
             Map<String, Symptom> slow,
             Set<String> congested,
-            String release) {}
+            String release,
+            int newestLevel) {}
 
     /** A port that turns new clients away, and why. */
     public record FullPort(long deployment, String port, String cause) {}
@@ -144,8 +145,10 @@ public final class Queries {
     private final Copies copies;
     private final Supplier<Optional<String>> fault;
     private final SlowWatch slowWatch;
+    private final int newestLevel;
 
-    public Queries(Copies copies, Supplier<Optional<String>> fault, SlowWatch slowWatch) {
+    public Queries(Copies copies, Supplier<Optional<String>> fault, SlowWatch slowWatch, int newestLevel) {
+        this.newestLevel = newestLevel;
         this.slowWatch = slowWatch;
         this.fault = fault;
         this.copies = copies;
@@ -192,7 +195,8 @@ public final class Queries {
                     fault.get().orElse(null),
                     slowWatch.verdicts(),
                     slowWatch.congestedPeers(),
-                    Release.VERSION);
+                    Release.VERSION,
+                    newestLevel);
         });
     }
 

@@ -87,7 +87,7 @@ abstract class Connection extends ByteToMessageDecoder {
     /** The other side has learned its cluster since its hello. */
     final void amendHello(String clusterId) throws IOException {
         hello = Objects.requireNonNull(hello).inCluster(clusterId);
-        hello.requireCluster(transport.clusterId());
+        transport.requireSuits(hello);
     }
 
     /** Lifts the time limit. */
@@ -121,12 +121,13 @@ abstract class Connection extends ByteToMessageDecoder {
         if (isClosed()) {
             input.skipBytes(input.readableBytes());
         } else if (hello != null) {
-            hello.requireCluster(transport.clusterId());
+            transport.requireSuits(hello);
             received(hello, input);
         } else {
             MutualTls.requireServerCertificate(context.pipeline());
             hello = Hello.decode(input);
             if (hello != null) {
+                transport.noteLevel(hello);
                 greeted(hello);
             }
         }

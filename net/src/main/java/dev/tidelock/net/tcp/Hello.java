@@ -1,5 +1,7 @@
 package dev.tidelock.net.tcp;
 
+import com.google.protobuf.ByteString;
+import dev.tidelock.net.Levels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
@@ -8,13 +10,23 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first thing that each side of a connection says, the dialler first.
+ * The first thing that each side of a connection says, the dialler first. Later releases keep this layout and its
+ * version, and add fields only at the end.
  *
  * @param run differs each time that the sender starts
  * @param losses how many of this run's connections to the receiver have ended or failed
  * @param target the server that the sender is dialling through a {@link Relay}; otherwise empty
+ * @param laterFields what a later release has added, which a relay must pass on
  */
-record Hello(String clusterId, String serverId, String address, long run, long losses, String target) {
+record Hello(
+        String clusterId,
+        String serverId,
+        String address,
+        long run,
+        long losses,
+        String target,
+        Levels levels,
+        ByteString laterFields) {
     /** In place of the losses, on a connection that will carry no messages. */
     static final long ONLY_ASKING = -1;
 
@@ -34,6 +46,9 @@ record Hello(String clusterId, String serverId, String address, long run, long l
             output.writeLong(run);
             output.writeLong(losses);
             output.writeUTF(target);
+            output.writeInt(levels.required());
+            output.writeInt(levels.newest());
+            laterFields.writeTo(output);
         }
         return buffer.setShort(PREFIX_BYTES - Short.BYTES, buffer.readableBytes() - PREFIX_BYTES);
     }
@@ -62,7 +77,9 @@ record Hello(String clusterId, String serverId, String address, long run, long l
                     input.readUTF(),
                     input.readLong(),
                     input.readLong(),
-                    input.readUTF());
+                    input.readUTF(),
+                    new Levels(input.readInt(), input.readInt()),
+                    ByteString.readFrom(input));
         }
     }
 
@@ -72,16 +89,24 @@ record Hello(String clusterId, String serverId, String address, long run, long l
     }
 
     Hello inCluster(String amended) {
-        return new Hello(amended, serverId, address, run, losses, target);
+        return new Hello(amended, serverId, address, run, losses, target, levels, laterFields);
+    }
+
+    boolean suits(Levels own) {
+        return own.canRead(levels) && levels.canRead(own);
     }
 
     boolean suits(String ownClusterId) {
         return clusterId.isEmpty() || ownClusterId.isEmpty() || clusterId.equals(ownClusterId);
     }
 
-    void requireCluster(String ownClusterId) throws IOException {
+    void requireSuits(String ownClusterId, Levels own) throws IOException {
         if (!suits(ownClusterId)) {
             throw new IOException("it belongs to cluster " + clusterId + ", not " + ownClusterId);
+        }
+        if (!suits(own)) {
+            throw new IOException((own.canRead(levels) ? "its" : "this server's") + " release cannot read level "
+                    + Math.max(own.required(), levels.required()) + " of the formats");
         }
     }
 }

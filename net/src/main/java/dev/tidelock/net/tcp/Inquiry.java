@@ -32,7 +32,7 @@ final class Inquiry extends Connection {
     @Override
     void greeted(Hello hello) throws IOException {
         greeting.complete(new Greeting(hello.clusterId(), hello.serverId()));
-        hello.requireCluster(transport.clusterId());
+        transport.requireSuits(hello);
         onAnswer.accept(hello.serverId());
         serverId.complete(hello.serverId());
         close("it has been identified");

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import dev.tidelock.net.Greeting;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.net.StallLog;
@@ -31,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,13 +56,16 @@ public final class NettyTransport implements Transport {
     private final WakingClock clock;
     private final Runnable stopTicking;
     private final List<Consumer<Greeting>> strangerListeners = new CopyOnWriteArrayList<>();
+    private final List<IntConsumer> laterLevelListeners = new CopyOnWriteArrayList<>();
     private volatile String clusterId;
+    private volatile Levels levels;
     private volatile boolean closed;
     private long collectedMillis = StallLog.collectingMillis();
 
     public NettyTransport(ServerLoop loop, TransportOptions options) throws IOException {
         serverId = options.serverId();
         clusterId = options.clusterId();
+        levels = options.levels();
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
         scouts = new Scouts(serverId, peers);
@@ -122,6 +127,37 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public Levels levels() {
+        return levels;
+    }
+
+    @Override
+    public synchronized void requireLevel(int level) {
+        levels = levels.requiring(level);
+    }
+
+    @Override
+    public void onLaterLevel(IntConsumer listener) {
+        laterLevelListeners.add(listener);
+    }
+
+    /** A server that has no cluster yet does not speak for one. */
+    void noteLevel(Hello hello) {
+        if (!hello.clusterId().isEmpty() && hello.suits(clusterId) && !levels.canRead(hello.levels())) {
+            laterLevelListeners.forEach(
+                    listener -> listener.accept(hello.levels().required()));
+        }
+    }
+
+    boolean suits(Hello hello) {
+        return hello.suits(clusterId) && hello.suits(levels);
+    }
+
+    void requireSuits(Hello hello) throws IOException {
+        hello.requireSuits(clusterId, levels);
+    }
+
+    @Override
     public void setAddress(String serverId, String address) {
         peer(serverId).setAddress(address);
     }
@@ -146,7 +182,9 @@ public final class NettyTransport implements Transport {
     }
 
     void refused(Hello hello) {
-        strangerListeners.forEach(listener -> listener.accept(new Greeting(hello.clusterId(), hello.serverId())));
+        if (!hello.suits(clusterId)) {
+            strangerListeners.forEach(listener -> listener.accept(new Greeting(hello.clusterId(), hello.serverId())));
+        }
     }
 
     @Override
@@ -207,7 +245,7 @@ public final class NettyTransport implements Transport {
     }
 
     Hello hello(long losses, String target) {
-        return new Hello(clusterId, serverId, address, run, losses, target);
+        return new Hello(clusterId, serverId, address, run, losses, target, levels, ByteString.EMPTY);
     }
 
     /** See {@link Peer#steadyAddress}. */

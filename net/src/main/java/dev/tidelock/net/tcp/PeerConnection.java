@@ -55,10 +55,10 @@ final class PeerConnection extends Connection {
     @Override
     void greeted(Hello hello) throws IOException {
         if (peer != null) {
-            hello.requireCluster(transport.clusterId());
+            transport.requireSuits(hello);
             peer.greeted(this, hello);
-        } else if (hello.losses() == Hello.ONLY_ASKING || !hello.suits(transport.clusterId())) {
-            // Answered even if the clusters differ, so that the dialler can say so and hang up.
+        } else if (hello.losses() == Hello.ONLY_ASKING || !transport.suits(hello)) {
+            // Answered even if the clusters or levels differ, so that the dialler can say so and hang up.
             sayHello(Hello.ONLY_ASKING);
             if (hello.losses() != Hello.ONLY_ASKING) {
                 transport.refused(hello);

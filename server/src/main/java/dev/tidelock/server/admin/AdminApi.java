@@ -18,6 +18,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.memory.MemoryPlan;
@@ -107,6 +108,7 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("restore-finish", onBackups(Restore.class, BackupAdmin::finish)),
                 Map.entry("restore-abandon", onBackups(Restore.Abandon.class, BackupAdmin::abandon)),
                 Map.entry("adopt", onCluster(Membership.Adopt.class, ClusterAdmin::adopt)),
+                Map.entry("upgrade", onCluster(Upgrade.class, ClusterAdmin::upgrade)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
                 Map.entry("balancer", onCluster(Balance.class, ClusterAdmin::balance)));
     }
@@ -189,6 +191,7 @@ public final class AdminApi implements AutoCloseable {
         Status.Reply all = cluster.status(request);
         return new Status.Reply(
                 all.answeredBy(),
+                all.level(),
                 all.servers(),
                 all.underReplicated(),
                 all.unavailable(),

@@ -1,0 +1,107 @@
+package dev.tidelock.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Upgrade;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.engine.store.Format;
+import dev.tidelock.model.Release;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers that claim a later level. faults/rolling_upgrade.py runs some that also have other formats. */
+class RollingUpgradeTest {
+    private static final int NOW = Release.newestLevel();
+    private static final int NEXT = NOW + 1;
+    private static final Upgrade ASK = new Upgrade(false);
+    private static final Upgrade FINISH = new Upgrade(true);
+
+    @TempDir
+    Path directory;
+
+    private static void restart(TestCluster cluster, String server, int newestLevel) {
+        cluster.stop(server);
+        start(cluster, server, newestLevel);
+        cluster.awaitWhole();
+    }
+
+    private static void start(TestCluster cluster, String server, int newestLevel) {
+        cluster.newestLevels.put(server, newestLevel);
+        cluster.start(server);
+    }
+
+    @Test
+    void theLevelRisesOnlyOnceEveryServerHasSavedItAndThenShutsEarlierReleasesOut() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1");
+                Traffic traffic = Traffic.acrossSites(cluster)) {
+            assertThat(cluster.admin().upgrade(FINISH).level()).isEqualTo(NOW);
+
+            restart(cluster, "a1", NEXT);
+            restart(cluster, "b1", NEXT);
+            assertThat(cluster.status().servers())
+                    .map(Status.ServerStatus::newestLevel)
+                    .containsExactly(NEXT, NEXT, NOW);
+            assertThatThrownBy(() -> cluster.admin().upgrade(FINISH)).hasMessageContaining("server c1 is upgraded");
+            restart(cluster, "c1", NEXT);
+            assertThat(cluster.admin().upgrade(ASK).canFinish()).isTrue();
+
+            cluster.crash("c1");
+            assertThatThrownBy(() -> cluster.admin().upgrade(FINISH)).hasMessageContaining("server c1 answers");
+            start(cluster, "c1", NEXT);
+            restart(cluster, "b1", NOW);
+            restart(cluster, "b1", NEXT);
+
+            Path obstacle = Files.createDirectory(cluster.folder("c1").resolve("level-" + NEXT + ".new"));
+            var finishing = CompletableFuture.supplyAsync(() -> cluster.admin().upgrade(FINISH));
+            TestCluster.await(
+                    () -> cluster.admin().upgrade(ASK), reply -> reply.message().contains("has begun"));
+            traffic.awaitProgress();
+            assertThat(cluster.status().level()).isEqualTo(NOW);
+            Files.delete(obstacle);
+            assertThat(finishing.join().level()).isEqualTo(NEXT);
+            assertThat(cluster.status().level()).isEqualTo(NEXT);
+
+            cluster.crash("c1");
+            assertThat(cluster.admin().upgrade(FINISH).level()).isEqualTo(NEXT);
+            assertThatThrownBy(() -> start(cluster, "c1", NOW)).hasMessageContaining("c1 is at level " + NEXT);
+            cluster.wipe("c1");
+            cluster.start("c1");
+            assertThat(cluster.member("c1").stopped())
+                    .failsWithin(TestCluster.PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("the cluster is at level " + NEXT);
+            assertThat(cluster.member("c1").holdsCopies()).isFalse();
+
+            restart(cluster, "c1", NEXT);
+            traffic.awaitProgress();
+            cluster.crash("c1");
+            assertThatThrownBy(() -> start(cluster, "c1", NOW)).hasMessageContaining("c1 is at level " + NEXT);
+        }
+    }
+
+    @Test
+    void aNewClusterBeginsAtItsReleasesLevel() {
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
+            start(cluster, "a1", NEXT);
+            assertThat(cluster.awaitWhole().level()).isEqualTo(NEXT);
+        }
+    }
+
+    @Test
+    void aNewFormatNeedsANewLevel() {
+        Map<Integer, List<Integer>> formatsByLevel = Map.of(1, List.of(3, 3, 5));
+        assertThat(List.of(Catalog.FORMAT, Layout.FORMAT, Format.VERSION))
+                .as("see 'Levels of formats' in docs/architecture.md")
+                .isEqualTo(formatsByLevel.get(NOW));
+    }
+}

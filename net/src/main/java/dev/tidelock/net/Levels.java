@@ -1,0 +1,24 @@
+package dev.tidelock.net;
+
+/**
+ * The levels of formats that a server names in its hello. A level stands for all that servers store and send each other, and a
+ * release reads every level up to its newest.
+ *
+ * @param required what this server may have stored or may send, and so what its peers must be able to read
+ * @param newest the highest that its release reads
+ */
+public record Levels(int required, int newest) {
+    /** That of release 0.4.0, and of a folder or a catalog that names none. */
+    public static final int FIRST = 1;
+
+    public static final Levels ONLY_FIRST = new Levels(FIRST, FIRST);
+
+    public boolean canRead(Levels other) {
+        return other.required <= newest;
+    }
+
+    /** The required level never falls. */
+    public Levels requiring(int level) {
+        return new Levels(Math.max(required, level), newest);
+    }
+}
