@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
@@ -36,6 +37,9 @@ public interface Member extends Venue, AutoCloseable {
 
     /** Has {@code status} show why this server turns all clients away, while {@code source} says so in words that follow "which". */
     void reportFaults(Supplier<Optional<String>> source);
+
+    /** Has {@code status} show this server's certificate. */
+    void reportCertificate(Supplier<Status.Certificate> source);
 
     /** Never blocks. */
     Health health();

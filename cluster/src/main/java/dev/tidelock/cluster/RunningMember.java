@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDesk;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.DataFolder;
@@ -72,6 +73,7 @@ final class RunningMember implements Member {
     private final AdminDesk admin;
     private final Meter meter;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
+    private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
 
     static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk, int newestLevel) throws IOException {
         Closer pieces = Closer.create();
@@ -157,7 +159,7 @@ final class RunningMember implements Member {
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally, audience, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
-        new Queries(copies, this::fault, slowWatch, newestLevel).serve(calls);
+        new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get()).serve(calls);
         new Taps(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
         new Loads(self.id(), copies, view, follower::refresh).serve(calls);
@@ -229,6 +231,11 @@ final class RunningMember implements Member {
     @Override
     public void reportFaults(Supplier<Optional<String>> source) {
         faults = source;
+    }
+
+    @Override
+    public void reportCertificate(Supplier<Status.Certificate> source) {
+        certificate = () -> Optional.of(source.get());
     }
 
     private Optional<String> fault() {

@@ -1,6 +1,5 @@
 package dev.tidelock.net;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -21,8 +21,10 @@ import java.util.List;
  * them, which takes a fifth of a server's start and cannot be shared between JVMs.
  */
 public record TlsIdentity(List<X509Certificate> chain, PrivateKey key) {
-    /** The store exists only in memory. The default kind would stretch its empty password for each listener. */
-    private static final String KEY_STORE = "JKS";
+
+    // Extended key usages.
+    public static final String SERVER_AUTH = "1.3.6.1.5.5.7.3.1";
+    public static final String CLIENT_AUTH = "1.3.6.1.5.5.7.3.2";
 
     /** Both are PEM files, and the key is PKCS #8. */
     public static TlsIdentity read(Path certificate, Path key) throws IOException {
@@ -53,11 +55,17 @@ public record TlsIdentity(List<X509Certificate> chain, PrivateKey key) {
         }
     }
 
-    public SslContextBuilder forServer() {
-        return SslContextBuilder.forServer(key, chain).keyStoreType(KEY_STORE);
-    }
-
-    public SslContextBuilder forClient() {
-        return SslContextBuilder.forClient().keyManager(key, chain).keyStoreType(KEY_STORE);
+    /** Whether the key is the certificate's. It is not while only one of their two files has been replaced. */
+    public boolean isPair() throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(
+                switch (key.getAlgorithm()) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> key.getAlgorithm();
+                });
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(chain.getFirst().getPublicKey());
+        return signature.verify(signed);
     }
 }

@@ -28,10 +28,10 @@ public record TransportOptions(
     }
 
     /**
-     * PEM files. A peer's certificate must be signed by the authority and carry the extended key usage {@code
+     * A peer's certificate must be signed by the authority and carry the extended key usage {@code
      * serverAuth} (as well as {@code clientAuth}, to dial), so that a client's certificate cannot pass for a server's.
      *
-     * @param privateKey PKCS#8, not encrypted
+     * @param authority a PEM file
      */
-    public record Tls(Path authority, Path certificate, Path privateKey) {}
+    public record Tls(Path authority, RenewableIdentity identity) {}
 }

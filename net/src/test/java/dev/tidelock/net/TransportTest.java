@@ -442,6 +442,20 @@ class TransportTest {
         }
     }
 
+    @Test
+    void aRenewedCertificateIsShownWhenDiallingAndWhenDialled() throws Exception {
+        X509Bundle authority = authority();
+        TransportOptions.Tls tls = files(authority, authority(), true);
+        Transport a = start("a", tls, null);
+        Transport b = start("b", files(authority, authority, true), null);
+        failureOf(a.identify(b.address(), PATIENCE)).isInstanceOf(IOException.class);
+        failureOf(b.identify(a.address(), PATIENCE)).isInstanceOf(IOException.class);
+
+        tls.identity().renew(files(authority, authority, true).identity().current());
+        assertThat(a.identify(b.address(), PATIENCE)).succeedsWithin(PATIENCE).isEqualTo("b");
+        assertThat(b.identify(a.address(), PATIENCE)).succeedsWithin(PATIENCE).isEqualTo("a");
+    }
+
     private static X509Bundle authority() throws Exception {
         return new CertificateBuilder()
                 .subject("CN=authority")
@@ -453,7 +467,8 @@ class TransportTest {
         var builder = new CertificateBuilder().subject("CN=holder").addExtendedKeyUsageClientAuth();
         X509Bundle own = (server ? builder.addExtendedKeyUsageServerAuth() : builder).buildIssuedBy(issuer);
         return new TransportOptions.Tls(
-                pem(trusted.getCertificatePEM()), pem(own.getCertificatePEM()), pem(own.getPrivateKeyPEM()));
+                pem(trusted.getCertificatePEM()),
+                new RenewableIdentity(TlsIdentity.read(pem(own.getCertificatePEM()), pem(own.getPrivateKeyPEM()))));
     }
 
     private Path pem(String text) throws IOException {

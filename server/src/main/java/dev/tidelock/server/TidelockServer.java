@@ -9,7 +9,6 @@ import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.net.ServerLoop;
-import dev.tidelock.net.TransportOptions;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
@@ -19,6 +18,7 @@ import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
+import dev.tidelock.server.security.CertificateWatch;
 import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
 import dev.tidelock.server.tunnel.Tunnels;
@@ -85,9 +85,8 @@ public final class TidelockServer implements AutoCloseable {
         Addresses addresses = Addresses.of(config);
         ServerCredentials credentials =
                 config.credentials() == null ? null : new ServerCredentials(config.credentials());
-        if (credentials != null) {
-            credentials.check(config.advertisedHost());
-        }
+        CertificateWatch certificate =
+                credentials == null ? null : new CertificateWatch(credentials, config.advertisedHost());
         Gatekeeper gatekeeper = Gatekeeper.of(credentials);
         Closer parts = Closer.create();
         try {
@@ -97,7 +96,7 @@ public final class TidelockServer implements AutoCloseable {
             parts.register(network::close);
             // The listeners close after the member has handed over its shards, so that clients are told where to go.
             Closer listeners = parts.register(Closer.create());
-            Member member = members.start(memberConfig(config, addresses, credentials), loop);
+            Member member = members.start(memberConfig(config, addresses, certificate), loop);
             parts.register(member::close);
             member.reportFaults(gatekeeper::fault);
 
@@ -109,6 +108,11 @@ public final class TidelockServer implements AutoCloseable {
                 return now.ready() && cold.get() ? WARMING_UP : now;
             };
             var metrics = new Metrics(member::readings, () -> health.get().ready());
+            if (certificate != null) {
+                parts.register(certificate).start();
+                member.reportCertificate(certificate::status);
+                metrics.watchCertificate(certificate::expires);
+            }
             var ports = new Ports(member, metrics);
             var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
@@ -117,7 +121,7 @@ public final class TidelockServer implements AutoCloseable {
                     config.listen(),
                     () -> GrpcServer.start(
                             addresses.grpc(),
-                            credentials,
+                            certificate,
                             network,
                             gatekeeper,
                             ports,
@@ -129,7 +133,7 @@ public final class TidelockServer implements AutoCloseable {
                             () -> health.get().ready())));
             listeners.register(listen(
                     config.http(),
-                    () -> HttpServer.start(addresses.http(), credentials, network, routes, admin, metrics)));
+                    () -> HttpServer.start(addresses.http(), certificate, network, routes, admin, metrics)));
             listeners.register(network.liveness()::stop);
             Server self = member.self();
             member.onWarmUp(mustStop -> new Drill(self, network, admin).run(mustStop));
@@ -200,7 +204,7 @@ public final class TidelockServer implements AutoCloseable {
     }
 
     private static MemberConfig memberConfig(
-            ServerConfig config, Addresses addresses, @Nullable ServerCredentials credentials) {
+            ServerConfig config, Addresses addresses, @Nullable CertificateWatch certificate) {
         var self = new Server(
                 config.id(),
                 config.site(),
@@ -215,10 +219,7 @@ public final class TidelockServer implements AutoCloseable {
                 addresses.peer(),
                 config.seeds().isEmpty() ? List.of(self.peer()) : config.seeds(),
                 config.expectedServers(),
-                credentials == null
-                        ? null
-                        : new TransportOptions.Tls(
-                                credentials.authorityCertificate(), credentials.certificate(), credentials.key()),
+                certificate == null ? null : certificate.forPeers(),
                 config.proxy() == null ? null : Addresses.resolve(config.proxy()),
                 MemberConfig.Timing.DEFAULT.withReplaceAfter(config.replaceAfter()));
     }

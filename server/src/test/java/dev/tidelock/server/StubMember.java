@@ -11,6 +11,7 @@ import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.Audience;
 import dev.tidelock.model.Operation;
 import java.io.IOException;
@@ -133,6 +134,9 @@ final class StubMember implements Member, Directory {
 
     @Override
     public void reportFaults(Supplier<Optional<String>> source) {}
+
+    @Override
+    public void reportCertificate(Supplier<Status.Certificate> source) {}
 
     @Override
     public Health health() {

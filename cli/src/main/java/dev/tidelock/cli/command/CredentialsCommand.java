@@ -44,10 +44,14 @@ final class CredentialsCommand {
                 "",
                 "  tidelock credentials init a1=10.0.1.5,a1.example.com b1=10.0.2.5 c1=10.0.3.5"
             },
-            description = "Run it again to add a server or to renew its certificate.")
+            description =
+                    "Run it again to add a server or to renew its certificate. A running server takes up its new files by itself.")
     static final class Init implements Callable<Integer> {
         @Parameters(paramLabel = "ID=HOST[,HOST]", description = "A server, and the names by which it is reached.")
         Map<String, String> servers = new LinkedHashMap<>();
+
+        @Option(names = "--renew-authority", description = "Also give ca.pem ten more years, with the same key.")
+        boolean renewAuthority;
 
         @Mixin
         Folder folder;
@@ -61,6 +65,9 @@ final class CredentialsCommand {
         public Integer call() throws IOException {
             Authority authority =
                     Authority.exists(folder.path) ? Authority.open(folder.path) : Authority.create(folder.path);
+            if (renewAuthority) {
+                authority = authority.renew();
+            }
             Map<String, String> folders = new LinkedHashMap<>();
             for (Map.Entry<String, String> server : servers.entrySet()) {
                 try {

@@ -1,5 +1,6 @@
 package dev.tidelock.cli.command;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Status;
@@ -37,7 +38,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow, and no connector has a problem.")
+                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow or has unusable certificate files, and no connector has a problem.")
     boolean check;
 
     @Mixin
@@ -59,8 +60,9 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static List<String> problems(Status.Reply status) {
-        return Stream.concat(
+        return Streams.concat(
                         slowServers(status).stream(),
+                        failedRenewals(status).stream(),
                         status.connectors().stream().flatMap(connector -> connector.problems().stream()))
                 .toList();
     }
@@ -72,6 +74,16 @@ final class StatusCommand implements Callable<Integer> {
                 .toList();
     }
 
+    private static List<String> failedRenewals(Status.Reply status) {
+        return status.servers().stream()
+                .flatMap(server -> Stream.ofNullable(server.certificate())
+                        .map(Status.Certificate::problem)
+                        .filter(Objects::nonNull)
+                        .map(problem -> "server " + server.id()
+                                + " keeps its earlier certificate, and may not start again: " + problem))
+                .toList();
+    }
+
     private static String headline(Status.Reply status) {
         if (!healthy(status)) {
             return "Degraded: %s unavailable, %d under-replicated."
@@ -79,6 +91,9 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (!slowServers(status).isEmpty()) {
             return "Degraded: the shards are whole, but a server is slow.";
+        }
+        if (!failedRenewals(status).isEmpty()) {
+            return "Degraded: the shards are whole, but a server cannot use its certificate's files.";
         }
         return problems(status).isEmpty()
                 ? "Healthy: every shard has a leader, and every copy has caught up."

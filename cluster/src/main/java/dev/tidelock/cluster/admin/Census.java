@@ -223,6 +223,7 @@ final class Census {
                 slow == null ? null : slow.words(),
                 survey == null ? enrolment.version() : survey.release(),
                 survey == null ? null : survey.newestLevel(),
+                survey == null ? null : survey.certificate(),
                 Subject.server(server.id()).versionIn(catalog));
     }
 

@@ -33,6 +33,7 @@ public record Status(@Nullable String connector) {
      *     can, and an away server's copies are being made again elsewhere.
      * @param reason why it is slow, in words; null if it is not
      * @param newestLevel of the formats that its release has; null if it did not answer
+     * @param certificate null without TLS, or if it did not answer
      */
     public record ServerStatus(
             String id,
@@ -45,7 +46,15 @@ public record Status(@Nullable String connector) {
             @Nullable String reason,
             String version,
             @Nullable Integer newestLevel,
+            @Nullable Certificate certificate,
             String ifVersion) {}
+
+    /**
+     * The certificate that a server shows.
+     *
+     * @param problem why it does not take the one that is now in its folder; null if that is the one
+     */
+    public record Certificate(String expires, @Nullable String problem) {}
 
     /**
      * One replicated group.

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import com.google.common.collect.Lists;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -99,7 +100,8 @@ public final class Queries {
             Map<String, Symptom> slow,
             Set<String> congested,
             String release,
-            int newestLevel) {}
+            int newestLevel,
+            Status.@Nullable Certificate certificate) {}
 
     /** A port that turns new clients away, and why. */
     public record FullPort(long deployment, String port, String cause) {}
@@ -146,8 +148,15 @@ public final class Queries {
     private final Supplier<Optional<String>> fault;
     private final SlowWatch slowWatch;
     private final int newestLevel;
+    private final Supplier<Optional<Status.Certificate>> certificate;
 
-    public Queries(Copies copies, Supplier<Optional<String>> fault, SlowWatch slowWatch, int newestLevel) {
+    public Queries(
+            Copies copies,
+            Supplier<Optional<String>> fault,
+            SlowWatch slowWatch,
+            int newestLevel,
+            Supplier<Optional<Status.Certificate>> certificate) {
+        this.certificate = certificate;
         this.newestLevel = newestLevel;
         this.slowWatch = slowWatch;
         this.fault = fault;
@@ -196,7 +205,8 @@ public final class Queries {
                     slowWatch.verdicts(),
                     slowWatch.congestedPeers(),
                     Release.VERSION,
-                    newestLevel);
+                    newestLevel,
+                    certificate.get().orElse(null));
         });
     }
 

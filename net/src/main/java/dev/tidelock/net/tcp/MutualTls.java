@@ -21,17 +21,19 @@ import java.util.concurrent.TimeUnit;
 
 /** TLS between servers, in which each side shows a server's certificate from the cluster's authority. */
 record MutualTls(SslContext accepting, SslContext dialling) {
-    private static final String SERVER_AUTH_USAGE = "1.3.6.1.5.5.7.3.1";
     /** Checking a certificate takes milliseconds. A thousand at once on a network thread would hold up its heartbeats. */
     private static final Executor HANDSHAKES = handshakeThreads();
 
-    static MutualTls load(TransportOptions.Tls files) throws IOException {
-        TlsIdentity identity = TlsIdentity.read(files.certificate(), files.privateKey());
+    static MutualTls load(TransportOptions.Tls settings) throws IOException {
         try {
             return new MutualTls(
-                    build(identity.forServer().clientAuth(ClientAuth.REQUIRE), files),
+                    build(SslContextBuilder.forServer(settings.identity()).clientAuth(ClientAuth.REQUIRE), settings),
                     // Servers are known by the authority that signed them; their addresses may change.
-                    build(identity.forClient().endpointIdentificationAlgorithm(null), files));
+                    build(
+                            SslContextBuilder.forClient()
+                                    .keyManager(settings.identity())
+                                    .endpointIdentificationAlgorithm(null),
+                            settings));
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -65,8 +67,8 @@ record MutualTls(SslContext accepting, SslContext dialling) {
         return pool;
     }
 
-    private static SslContext build(SslContextBuilder builder, TransportOptions.Tls files) throws IOException {
-        return builder.trustManager(files.authority().toFile())
+    private static SslContext build(SslContextBuilder builder, TransportOptions.Tls settings) throws IOException {
+        return builder.trustManager(settings.authority().toFile())
                 .sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
                 .build();
@@ -78,7 +80,7 @@ record MutualTls(SslContext accepting, SslContext dialling) {
         if (tls != null) {
             var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
             List<String> usages = certificate.getExtendedKeyUsage();
-            if (usages == null || !usages.contains(SERVER_AUTH_USAGE)) {
+            if (usages == null || !usages.contains(TlsIdentity.SERVER_AUTH)) {
                 throw new IOException("its certificate is not a server's");
             }
         }

@@ -14,8 +14,8 @@ import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
+import dev.tidelock.server.security.CertificateWatch;
 import dev.tidelock.server.security.Gatekeeper;
-import dev.tidelock.server.security.ServerCredentials;
 import dev.tidelock.server.security.Token;
 import dev.tidelock.server.tunnel.Tunnels;
 import io.grpc.Codec;
@@ -84,7 +84,7 @@ public final class GrpcServer implements Closeable {
 
     public static GrpcServer start(
             InetSocketAddress address,
-            @Nullable ServerCredentials credentials,
+            @Nullable CertificateWatch certificate,
             Network network,
             Gatekeeper gatekeeper,
             Ports ports,
@@ -162,8 +162,9 @@ public final class GrpcServer implements Closeable {
                         Reflection.withSchema(new HealthService(ready).definition(), HealthGrpc.getServiceDescriptor()))
                 .addService(Reflection.service(adminService));
         buffers.install(builder);
-        if (credentials != null) {
-            builder.sslContext(GrpcSslContexts.configure(credentials.tls()).build());
+        if (certificate != null) {
+            builder.sslContext(
+                    GrpcSslContexts.configure(certificate.forClients()).build());
         }
         return new GrpcServer(builder.build().start());
     }

@@ -8,7 +8,7 @@ import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.api.Outlet;
 import dev.tidelock.server.metrics.Metrics;
-import dev.tidelock.server.security.ServerCredentials;
+import dev.tidelock.server.security.CertificateWatch;
 import dev.tidelock.server.security.Token;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -45,13 +45,13 @@ public final class HttpServer implements Closeable {
 
     public static HttpServer start(
             InetSocketAddress address,
-            @Nullable ServerCredentials credentials,
+            @Nullable CertificateWatch certificate,
             Network network,
             Routes routes,
             AdminApi admin,
             Metrics metrics)
             throws IOException {
-        SslContext tls = credentials == null ? null : credentials.tls().build();
+        SslContext tls = certificate == null ? null : certificate.forClients().build();
         ChannelGroup channels = new DefaultChannelGroup(network.threads().next(), true);
         ChannelFuture bound = new ServerBootstrap()
                 .group(network.threads())

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -102,6 +103,13 @@ public final class Metrics {
 
     public void watchStreamBuffers(Supplier<Number> bytes) {
         gauge("stream_buffer_bytes", "Network buffers of gRPC clients, outside the heap.", bytes);
+    }
+
+    public void watchCertificate(Supplier<Instant> expires) {
+        gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the certificate that this server shows expires.",
+                () -> expires.get().getEpochSecond());
     }
 
     public void streamShed() {

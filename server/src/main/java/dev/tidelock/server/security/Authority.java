@@ -78,10 +78,7 @@ public final class Authority {
         try {
             KeyPair pair = newKeyPair();
             var name = new X500Principal("CN=Tidelock cluster " + UUID.randomUUID());
-            X509v3CertificateBuilder builder = newCertificate(name, name, pair)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            var authority = new Authority(directory, sign(builder, pair.getPrivate()), pair.getPrivate());
+            var authority = new Authority(directory, selfSigned(name, pair), pair.getPrivate());
             PemFiles.writeKey(directory.resolve(KEY), authority.key);
             PemFiles.writeCertificate(directory.resolve(CERTIFICATE), authority.certificate);
             Token admin = authority.issueToken(Grants.ALL, DEFAULT_TOKEN_LIFETIME);
@@ -101,6 +98,18 @@ public final class Authority {
                 directory,
                 TlsIdentity.readCertificates(directory.resolve(CERTIFICATE)).getFirst(),
                 PemFiles.readKey(directory.resolve(KEY)));
+    }
+
+    /** Gives {@code ca.pem} a new lifetime. The name and the key stay, so the old file and the new accept the same certificates and tokens. */
+    public Authority renew() throws IOException {
+        try {
+            X509Certificate renewed =
+                    selfSigned(certificate.getSubjectX500Principal(), new KeyPair(certificate.getPublicKey(), key));
+            PemFiles.writeCertificate(directory.resolve(CERTIFICATE), renewed);
+            return new Authority(directory, renewed, key);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot renew the authority's certificate", e);
+        }
     }
 
     /**
@@ -139,6 +148,15 @@ public final class Authority {
 
     public Token issueToken(Grants grants, Duration lifetime) {
         return Token.sign(grants, Instant.now().plus(lifetime), Algorithm.ECDSA256(null, (ECPrivateKey) key));
+    }
+
+    private static X509Certificate selfSigned(X500Principal name, KeyPair pair)
+            throws GeneralSecurityException, OperatorCreationException, IOException {
+        return sign(
+                newCertificate(name, name, pair)
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+                pair.getPrivate());
     }
 
     private static GeneralNames alternativeNames(List<String> hosts) {

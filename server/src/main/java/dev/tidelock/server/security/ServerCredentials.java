@@ -2,7 +2,6 @@ package dev.tidelock.server.security;
 
 import com.google.common.net.InetAddresses;
 import dev.tidelock.net.TlsIdentity;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,26 +32,20 @@ public record ServerCredentials(Path directory) {
         return directory.resolve(REVOKED);
     }
 
-    /** The settings of a listener for clients, who show a token and no certificate. */
-    public SslContextBuilder tls() throws IOException {
-        // No certificate is ever checked against it. Given none, Netty would load all of the JDK's authorities.
-        return TlsIdentity.read(certificate(), key())
-                .forServer()
-                .trustManager(authorityCertificate().toFile());
-    }
-
     /** Checks that the files are there, and that clients who are sent to {@code host} will accept the certificate. */
-    public void check(String host) throws IOException {
+    TlsIdentity read(String host) throws IOException {
         for (Path file : List.of(authorityCertificate(), certificate(), key())) {
             if (!Files.isReadable(file)) {
                 throw new IOException("cannot read " + file
                         + "; a server's credentials are a folder under servers/ made by `tidelock credentials`");
             }
         }
-        if (!isFor(TlsIdentity.readCertificates(certificate()).getFirst(), host)) {
+        TlsIdentity identity = TlsIdentity.read(certificate(), key());
+        if (!isFor(identity.chain().getFirst(), host)) {
             throw new IOException(certificate() + " is not for '" + host
                     + "', the host that this server gives its clients; issue it again with that host");
         }
+        return identity;
     }
 
     private static boolean isFor(X509Certificate certificate, String host) throws IOException {
