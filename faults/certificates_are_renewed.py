@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Running servers take up renewed certificates on all three ports, under load, and ignore files that nobody would accept.
+"""Running servers take up renewed certificates on all three ports, under load, and ignore bad files.
 
 The authority is renewed too. Clients with its old file and with its new one are served.
 """
@@ -64,7 +64,8 @@ def case() -> Verdict:
             facts["the authority is renewed"] = old_authority.read_text() != (own / "ca.pem").read_text()
             require(bench.poll() is None, "the load ended before the renewal")
             report = json.loads(finish(bench).out.splitlines()[-1])
-        facts["the load is unharmed"] = not any(report[key] for key in ("violations", "refused", "unknown", "errors"))
+        harm = [report.get(key) for key in ("violations", "refused", "unknown", "errors")]
+        facts["the load is unharmed"] = report["drained"] and not any(harm)
         c.stop(2, "kill")
         c.launch(2, SEEDS, "--credentials", own / "servers/s3")
         facts["a restarted server rejoins"] = until(lambda: check(TIDELOCK_CA=str(own / "ca.pem")).code == 0, 60)

@@ -54,6 +54,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.connector }}/{{ $labels.buffer }} has met a limit ({{ $labels.limit }}), and its writers wait."
+      - alert: TidelockCertificateExpires
+        expr: tidelock_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks. Renew it with `tidelock credentials init`."
       - alert: TidelockDeadLetters
         expr: sum by (connector) (tidelock_dead_letters) > 0
         for: 15m
