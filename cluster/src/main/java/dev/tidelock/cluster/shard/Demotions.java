@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class Demotions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Demotions.class);
     private static final Duration REVIEW_EVERY = Duration.ofMillis(250);
-    private static final Duration WARMING_PATIENCE = Duration.ofSeconds(2);
 
     private final String self;
     private final CatalogView view;
@@ -101,7 +100,7 @@ final class Demotions implements AutoCloseable {
             }
             transfers.put(
                     shard.id(),
-                    warm.completeOnTimeout(false, WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    warm.completeOnTimeout(false, Handovers.WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                             .thenComposeAsync(_ -> copy.group().transferLeadership(next)));
         });
     }

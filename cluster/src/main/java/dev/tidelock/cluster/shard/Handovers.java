@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Handovers {
     private static final Logger LOG = LoggerFactory.getLogger(Handovers.class);
     private static final Duration FLAP_WINDOW = Duration.ofMinutes(1);
     private static final int MAX_DOUBLINGS = 5;
+    static final Duration WARMING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration PARTING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration BROKEN_PAUSE = Duration.ofMillis(500);
 
@@ -127,9 +129,7 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
-            // Its clients shake hands meanwhile, which is half of a cold server's work when it takes over.
-            host.announceSuccessor(catalog.requireServer(preferred).server());
-            state.transfer = warmUps.ask(preferred, copy)
+            state.transfer = prepare(catalog, copy, preferred)
                     .thenComposeAsync(_ -> copy.group().transferLeadership(preferred));
         }
     }
@@ -147,14 +147,35 @@ final class Handovers {
         }
     }
 
-    /** Before a planned stop: spares the shards led here an election timeout. */
+    /** Before a planned stop: spares the shards led here an election timeout, and a cold successor. */
     void handOverAll(Catalog catalog) {
-        CompletableFuture<?>[] transfers = copies.all().stream()
+        forEachLed(
+                catalog,
+                WARMING_PATIENCE,
+                (copy, wanted) -> successor(self, copy.report(), wanted)
+                        .map(next -> prepare(catalog, copy, next))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
+        forEachLed(catalog, PARTING_PATIENCE, this::handOver);
+    }
+
+    /** Has a successor warm up. The clients shake hands meanwhile, which is half of a cold server's work when it takes over. */
+    private CompletableFuture<Boolean> prepare(Catalog catalog, Copy copy, String next) {
+        EngineHost host = copy.host();
+        if (host == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        host.announceSuccessor(catalog.requireServer(next).server());
+        return warmUps.ask(next, copy);
+    }
+
+    private void forEachLed(
+            Catalog catalog, Duration patience, BiFunction<Copy, List<String>, CompletableFuture<?>> work) {
+        CompletableFuture<?>[] begun = copies.all().stream()
                 .filter(copy -> copy.report().leading())
                 .flatMap(copy -> Stream.ofNullable(catalog.shards().get(copy.shard()))
-                        .map(shard -> handOver(copy, candidates(catalog, shard))))
+                        .map(shard -> work.apply(copy, candidates(catalog, shard))))
                 .toArray(CompletableFuture<?>[]::new);
-        Waiting.done(CompletableFuture.allOf(transfers), PARTING_PATIENCE);
+        Waiting.done(CompletableFuture.allOf(begun), patience);
     }
 
     private CompletableFuture<Void> handOver(Copy copy, List<String> wanted) {
