@@ -117,10 +117,16 @@ final class AllStates {
     /** An expression may fail on an unknown item, which then leaves its store for the dead letters. */
     private void followFailure(Contents contents, Region region, Colouring candidate, int end, boolean holdsItems) {
         if (candidate.inspected[end]
+                && hasExpressions(region.circuit)
                 && followed(region.storeOf[end])
                 && testsUnknown(contents, region, candidate, end, holdsItems)) {
             reach(contents.without(region.storeOf[end]));
         }
+    }
+
+    /** Listing candidates marks their items as inspected too, so that mark alone does not show an expression. */
+    private static boolean hasExpressions(Circuit circuit) {
+        return circuit.has(Kind.FILTER) || circuit.has(Kind.TRANSFORMER) || circuit.has(Kind.RULES);
     }
 
     private static boolean testsUnknown(

@@ -2,7 +2,6 @@ package dev.tidelock.treo;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import dev.tidelock.model.Connector;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.treo.syntax.TreoParser.ConditionalContext;
@@ -33,9 +32,10 @@ final class Expander {
     private final Formals formals = new Formals(terms);
     private final Predicates predicates = new Predicates(budget, terms, formals);
     private final Net net = new Net();
+    private final Marks marks = new Marks();
     private final Atoms atoms = new Atoms(net, budget, terms);
 
-    Connector expand(Unit file, Map<String, String> params) {
+    Treo.Compiled expand(Unit file, Map<String, String> params) {
         Instance main = new Instance(file.export(file.stem()), "", file.definition(file.stem()));
         try {
             bindMain(main, params);
@@ -43,7 +43,7 @@ final class Expander {
         } catch (Fault fault) {
             throw Loader.inLibrary(main.component.syntax().getStart()) ? fault.usedAt(main.use) : fault;
         }
-        return net.finish(main.boundary);
+        return new Treo.Compiled(net.finish(main.boundary), marks.warnings());
     }
 
     private void bindMain(Instance main, Map<String, String> params) {
@@ -97,7 +97,9 @@ final class Expander {
         if (syntax.atom() != null) {
             atoms.add(syntax.atom(), instance);
         } else {
+            int firstChannel = net.channelCount();
             syntax.group().forEach(member -> group(member, instance.scope, instance));
+            marks.check(instance, firstChannel);
         }
     }
 

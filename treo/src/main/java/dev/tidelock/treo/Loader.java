@@ -102,7 +102,10 @@ final class Loader {
         String places = folders.stream()
                 .map(folder -> ", " + (folder.toString().isEmpty() ? "." : folder))
                 .collect(Collectors.joining());
-        throw new Fault(name, "cannot find " + relative + ".treo (looked in the library" + places + ")" + advice);
+        throw new Fault(
+                name,
+                "cannot find " + relative + ".treo (looked in the library" + places + ")"
+                        + (advice.isEmpty() ? "; add the folder that holds it with -I DIR" : advice));
     }
 
     /** The names under which the files in the same folder as {@code missing} could be imported. */

@@ -20,13 +20,22 @@ final class Net {
     static final class Node {
         private final String name;
         private int index = -1;
-        private boolean read;
-        private boolean written;
+        private int lastReader = -1;
+        private int lastWriter = -1;
         private Node sameTypeAs = this;
         private @Nullable String type;
 
         Node(String name) {
             this.name = name;
+        }
+
+        /** Whether the channel with this index, or a later one, reads the node. */
+        boolean isReadSince(int channel) {
+            return lastReader >= channel;
+        }
+
+        boolean isWrittenSince(int channel) {
+            return lastWriter >= channel;
         }
 
         void declareType(String declared, ParserRuleContext place) {
@@ -76,8 +85,11 @@ final class Net {
         List<Integer> outputs = new ArrayList<>();
         for (Instance.Boundary end : instance.boundary) {
             boolean input = end.mark().equals("?");
-            end.node().read |= input;
-            end.node().written |= !input;
+            if (input) {
+                end.node().lastReader = channels.size();
+            } else {
+                end.node().lastWriter = channels.size();
+            }
             (input ? inputs : outputs).add(index(end.node(), instance));
         }
         String origin = origins.computeIfAbsent(instance.use, use -> Fault.position(use.getStart()));
@@ -101,7 +113,8 @@ final class Net {
         for (Instance.Boundary end : boundary) {
             Node node = end.node();
             if (node.index >= 0 && !servicesAt.containsKey(node)) {
-                boolean put = !node.written || (node.read && end.mark().equals("?"));
+                boolean put = !node.isWrittenSince(0)
+                        || (node.isReadSince(0) && end.mark().equals("?"));
                 ports.add(new Port(node.name, node.index, put ? Operation.PUT : Operation.TAKE));
             }
         }

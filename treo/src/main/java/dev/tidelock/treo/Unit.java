@@ -75,10 +75,16 @@ final class Unit {
         return names;
     }
 
-    /** Where the component that {@link #export} gives is written. */
+    /** Where the component that {@link #export} gives is written. Failing the exact name, a sole one that differs in case will do. */
     DefinitionContext definition(String name) {
         DefinitionContext definition = definitions.get(name);
         if (definition == null) {
+            List<DefinitionContext> alike = definitions.values().stream()
+                    .filter(other -> other.ID().getText().equalsIgnoreCase(name))
+                    .toList();
+            if (alike.size() == 1) {
+                return alike.getFirst();
+            }
             String found = definitions.isEmpty()
                     ? "nothing"
                     : definitions.keySet().stream().limit(8).collect(Collectors.joining("', '", "'", "'"));
@@ -92,7 +98,8 @@ final class Unit {
     }
 
     Datum.Component export(String name) {
-        return Objects.requireNonNull(find(name, definition(name)));
+        DefinitionContext definition = definition(name);
+        return Objects.requireNonNull(find(definition.ID().getText(), definition));
     }
 
     Datum.@Nullable Component find(String name, ParserRuleContext use) {

@@ -54,7 +54,40 @@ class FilesTest {
                         + " main(a) { near(a) common.root(a) away(a) }");
 
         assertThat(compile(main, folder.resolve("vendor")).channels()).hasSize(3);
-        assertThatThrownBy(() -> compile(main)).hasMessageContaining("main.treo:1:55: cannot find far/away.treo");
+        assertThatThrownBy(() -> compile(main))
+                .hasMessageContaining("main.treo:1:55: cannot find far/away.treo")
+                .hasMessageContaining("with -I DIR");
+    }
+
+    @Test
+    void aFilesNameMayDifferFromItsComponentsInCase() throws IOException {
+        write("Pass.treo", "import reo.sync; pass(a, b) { sync(a, b) }");
+        assertThat(compile(write("Outer.treo", "import Pass; outer(a, b) { Pass(a, b) }"))
+                        .channels())
+                .hasSize(1);
+
+        String both = "import reo.sync; twin(a, b) { sync(a, b) } Twin(a, b) { twin(a, x) twin(x, b) }";
+        assertThat(compile(write("exact/Twin.treo", both)).channels()).hasSize(2);
+        Path unclear = write("TWIN.treo", both);
+        assertThatThrownBy(() -> compile(unclear)).hasMessageContaining("but it defines 'twin', 'Twin'");
+    }
+
+    @Test
+    void aMarkThatContradictsItsChannelsGetsOneWarning() throws IOException {
+        Path file = write("main.treo", """
+                import reo.fifo1;
+                stage(from!, to?) { fifo1(from, to) }
+                main(a?, both?, b!, unused!) { stage(a, both) stage(both, b) }""");
+
+        Treo.Compiled compiled = Treo.compileWithWarnings(file, List.of(), Map.of());
+
+        assertThat(compiled.connector().channels()).hasSize(2);
+        assertThat(compiled.warnings())
+                .satisfiesExactly(
+                        warning -> assertThat(warning)
+                                .contains("main.treo:2:7: 'from' is marked !, but 'stage' only reads"),
+                        warning -> assertThat(warning)
+                                .contains("main.treo:2:14: 'to' is marked ?, but 'stage' only writes"));
     }
 
     @Test

@@ -5,9 +5,11 @@ import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Connector;
+import dev.tidelock.treo.Treo;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -46,7 +48,8 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Connector connector = source.compile();
+        Treo.Compiled compiled = source.compileWithWarnings();
+        Connector connector = compiled.connector();
         Plan plan = source.planWithoutCluster(connector);
         List<Port> ports = connector.ports().stream()
                 .map(port -> Port.of(port.name(), port.operation()))
@@ -62,10 +65,12 @@ final class CheckCommand implements Callable<Integer> {
                 proven ? List.of(new Deadlock(found.path(), found.shortest(), found.state())) : List.of(),
                 found.verdict().name().toLowerCase(Locale.ROOT),
                 found.neverFire(),
-                found.warnings());
+                Stream.concat(compiled.warnings().stream(), found.warnings().stream())
+                        .toList());
         output.report(result, () -> {
             Shape.print(result.name(), result.channels(), plan.regions(), plan.fragments(), ports);
             print(found);
+            result.warnings().forEach(warning -> Output.line("warning: " + warning));
         });
         return proven ? Failure.REFUSED : 0;
     }
@@ -79,7 +84,6 @@ final class CheckCommand implements Callable<Integer> {
         if (!found.neverFire().isEmpty()) {
             Output.line("warning: these ports can never fire: " + Output.some(found.neverFire(), PORTS_SHOWN));
         }
-        found.warnings().forEach(warning -> Output.line("warning: " + warning));
     }
 
     private static void printDeadlock(Deadlocks.Report found) {

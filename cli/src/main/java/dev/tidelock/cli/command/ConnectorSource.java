@@ -38,8 +38,15 @@ final class ConnectorSource {
         return MoreFiles.getNameWithoutExtension(file);
     }
 
+    /** Warnings go to standard error. */
     Connector compile() {
-        return Treo.compile(file, includes, params);
+        Treo.Compiled compiled = compileWithWarnings();
+        compiled.warnings().forEach(warning -> Output.note("warning: " + warning));
+        return compiled.connector();
+    }
+
+    Treo.Compiled compileWithWarnings() {
+        return Treo.compileWithWarnings(file, includes, params);
     }
 
     /** {@code sites} gives the cluster's sites, or none to accept any. */

@@ -43,6 +43,17 @@ class OfflineCommandsTest {
     }
 
     @Test
+    void checkWarnsOfAMarkThatContradictsItsChannel() throws IOException {
+        Path file = Files.writeString(folder.resolve("wrong.treo"), "import reo.sync; wrong(a!, b) { sync(a, b) }");
+        assertThat(cli.ok("check", file.toString(), "--json")
+                        .json()
+                        .path("warnings")
+                        .path(0)
+                        .asText())
+                .contains("'a' is marked !");
+    }
+
+    @Test
     void aRouterCountsAsThePlainChannelsThatItStandsFor() {
         JsonNode shape =
                 cli.ok("check", "examples/quaymark/berthing.treo", "--json").json();

@@ -50,6 +50,17 @@ class DeadlocksTest {
     }
 
     @Test
+    void noItemBecomesADeadLetterWithoutAnExpression() {
+        Report report = analyse("""
+                main(in, out) {
+                  fifo<2>(in, head) syncdrain(in, turn) fifofull<0>(out, turn)
+                  lossy(head, kept) lossy(head, stale) sync(kept, out) sync(stale, turn)
+                  sync(kept, one) sync(stale, one) syncdrain(head, one)
+                }""");
+        assertThat(report.verdict()).isEqualTo(Verdict.NONE);
+    }
+
+    @Test
     void costlyExpressionsCountTowardsTheBudget() {
         String costly = "size(['text']" + ".map(a, a + a)".repeat(30) + ") > value";
         List<Part> parts =
