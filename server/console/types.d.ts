@@ -89,6 +89,7 @@ interface Description {
   connector: { nodes: string[]; ports: { name: string; node: number; operation: string }[]; channels: Channel[] };
   nodes: { name: string; region: number; shard: number; server: string | null }[];
   ends: End[];
+  ifVersion: string;
   unconfirmed?: boolean;
   unreachable: string[];
 }
@@ -130,6 +131,7 @@ interface Explanation {
 
 interface Inspection {
   buffers: BufferContent[];
+  cells: BufferContent[];
   deadLetters: BufferContent;
   ports: { name: string; clients: { client: string; done: number; nextSeq: number; waiting: number }[] }[];
   unreachable: string[];
@@ -139,7 +141,21 @@ interface BufferContent {
   name: string;
   fill: number | null;
   capacity: number;
-  items: { value: string; opaque?: boolean }[];
+  items: Item[];
+}
+
+/** Only a dead letter has `omitted`, `buffer` and `error`. */
+interface Item {
+  value: string;
+  opaque?: boolean;
+  omitted?: boolean;
+  buffer?: string | null;
+  error?: string | null;
+}
+
+interface DeadLetterPage {
+  letters: Item[];
+  next: string | null;
 }
 
 interface Step {
@@ -154,6 +170,7 @@ interface Operations {
   describe: Description;
   why: Explanation;
   inspect: Inspection;
+  "dead-list": DeadLetterPage;
 }
 
 /** What happened at a connector between two descriptions. Ends are keyed by kind and name. */

@@ -1,10 +1,8 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
-import { freePorts, LAUNCHER, scratchFolder, startBrowser, tidelock, visit } from "./harness.js";
+import { freePorts, scratchFolder, startBrowser, startServer, tidelock, visit } from "./harness.js";
 
 it("the console obeys the cluster's credentials", { timeout: 180_000 }, async (test) => {
   const folder = await scratchFolder();
@@ -12,14 +10,11 @@ it("the console obeys the cluster's credentials", { timeout: 180_000 }, async (t
   await tidelock("credentials", "init", "solo=127.0.0.1", "--dir", folder);
   const writer = await tidelock("credentials", "token", "--client", "w", "--put", "*", "--dir", folder);
   const settings = ["--id", "solo", "--data", join(folder, "data"), "--listen", `127.0.0.1:${port}`];
-  const server = spawn(LAUNCHER, ["server", ...settings, "--credentials", join(folder, "servers/solo")]);
-  const exited = once(server, "exit");
+  const stop = await startServer([...settings, "--credentials", join(folder, "servers/solo")]);
   test.after(async () => {
-    server.kill();
-    await exited;
+    await stop();
     await rm(folder, { recursive: true });
   });
-  await new Promise((resolve) => server.stderr.on("data", (text) => String(text).includes("listens on") && resolve(0)));
   const browser = await startBrowser();
   test.after(() => browser.close());
 

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -39,18 +39,38 @@ export async function freePorts(count) {
   }
 }
 
-/** Three servers, each a process. */
-export async function startCluster() {
+/**
+ * One server in the foreground. It gives the function that stops it.
+ * @param {string[]} settings
+ */
+export async function startServer(settings) {
+  const server = spawn(LAUNCHER, ["server", ...settings]);
+  const exited = once(server, "exit");
+  await Promise.race([
+    exited,
+    new Promise((resolve) => server.stderr.on("data", (text) => String(text).includes("listens on") && resolve(0))),
+  ]);
+  assert.equal(server.exitCode, null, "the server did not start");
+  return async () => {
+    server.kill();
+    await exited;
+  };
+}
+
+/** Each server is a process. */
+export async function startCluster(servers = 3) {
   const folder = await scratchFolder();
-  const port = await freePorts(9);
+  const port = await freePorts(3 * servers);
   const stop = async () => {
     await tidelock("down", "--dir", join(folder, "data"));
     await rm(folder, { recursive: true });
   };
-  await tidelock("up", "--dir", join(folder, "data"), "--port", String(port)).catch(async (error) => {
-    await stop();
-    throw error;
-  });
+  await tidelock("up", "--dir", join(folder, "data"), "--port", String(port), "--servers", String(servers)).catch(
+    async (error) => {
+      await stop();
+      throw error;
+    },
+  );
   const url = `http://127.0.0.1:${port + 1}`;
   /** @param {string[]} words */
   const run = (...words) => tidelock(...words, "--cluster", `127.0.0.1:${port}`);
@@ -81,9 +101,10 @@ export async function startCluster() {
   };
 }
 
-export function startBrowser() {
+/** @param {string[]} flags */
+export function startBrowser(...flags) {
   const quiet = ["quic", "background-networking", "component-update", "sync", "gpu"].map((name) => `--disable-${name}`);
-  return chromium.launch({ executablePath: process.env.CHROMIUM, args: quiet });
+  return chromium.launch({ executablePath: process.env.CHROMIUM, args: [...quiet, ...flags] });
 }
 
 /**

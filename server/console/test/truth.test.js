@@ -97,9 +97,61 @@ describe("what the console says", { timeout: 600_000 }, () => {
       const rows = page.locator(".buffers button", { hasText: "dead" });
       await rows.filter({ hasText: "3 letters" }).click();
       await page.getByText("3 items").waitFor();
+      assert.equal(await page.locator(".detail .cause", { hasText: /^From (a → p|b → r): .*teu/ }).count(), 3);
+      const dot = page.locator(".ports button", { hasText: "dead-letter" }).locator(".swatch");
+      assert.equal(await dot.evaluate((element) => element.style.background), "transparent");
       assert.equal(await rows.count(), 1);
     });
     await visit(browser, cluster.url, (page) => page.locator(".card.dead", { hasText: "3 dead letters" }).waitFor());
+  });
+
+  it("lists the ports that wait first, opens the rest, and says when no name matches", async () => {
+    await cluster.deploy("wide", "import reo.sync; wide(in[1..150], out) { { sync(in[i], out) | i : <1..150> } }");
+    const put = cluster.post("put", { port: "wide/in[140]", client: "w", seq: 1, value: 1 });
+    await visit(browser, `${cluster.url}/#connector=wide`, async (page) => {
+      const rows = page.locator(".ports button.row");
+      await rows
+        .first()
+        .filter({ hasText: /in\[140\].*1 waiting/ })
+        .waitFor();
+      await page.getByRole("button", { name: "and 51 more" }).click();
+      await rows.nth(150).waitFor();
+      await page.getByLabel("Find a port or buffer").fill("absent");
+      await page.locator(".ports").getByText("No name matches.").waitFor();
+      await page.locator("#search").fill("absent");
+      await page.getByRole("navigation").getByText("No name matches.").waitFor();
+    });
+    await Promise.all([put, cluster.post("take", { port: "wide/out", client: "r", seq: 1 })]);
+  });
+
+  it("shows the items in cells, as `inspect` does", async () => {
+    const kinds = ["syncfifo1", "shiftlossyfifo1", "variable"];
+    const imports = kinds.map((kind) => `import reo.${kind};`).join(" ");
+    const channels = kinds.map((kind, index) => `${kind}(in[${index}], out[${index}])`).join(" ");
+    await cluster.deploy("cells", `${imports} cells(in[0..2], out[0..2]) { ${channels} }`);
+    for (const [index, kind] of kinds.entries()) {
+      const value = `for ${kind}${".".repeat(index * 20_000)}`;
+      await cluster.post("put", { port: `cells/in[${index}]`, client: "w", seq: 1, value });
+    }
+    const printed = await cluster.run("inspect", "cells");
+    await visit(browser, `${cluster.url}/#connector=cells`, async (page) => {
+      for (const [index, kind] of kinds.entries()) {
+        assert.ok(printed.includes(`"for ${kind}`), kind);
+        await page.locator(".buffers button", { hasText: `in[${index}]` }).click();
+        await page.locator(".detail .item", { hasText: `for ${kind}` }).waitFor();
+      }
+    });
+  });
+
+  it("does not list a connector's steps under its successor", async () => {
+    await deployQueue("reborn");
+    await visit(browser, `${cluster.url}/#connector=reborn`, async (page) => {
+      await whileBusy("put", "reborn/in", 50, () => page.locator(".step").first().waitFor());
+      await cluster.run("undeploy", "reborn", "--force");
+      await deployQueue("reborn");
+      await page.getByText("Earlier ones are not shown").waitFor();
+      assert.equal(await page.locator(".step").count(), 0);
+    });
   });
 
   it("draws a join, and lists its open groups", async () => {

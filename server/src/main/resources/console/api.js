@@ -66,8 +66,9 @@ export async function trace(connector, signal, onLines) {
  * @param {AbortSignal} signal
  * @param {() => Promise<void>} task
  * @param {(error: Error) => void} onError
+ * @param {number} longestPauseMs
  */
-export async function poll(intervalMs, signal, task, onError) {
+export async function poll(intervalMs, signal, task, onError, longestPauseMs = 5 * intervalMs) {
   let tookMs = [0];
   while (!signal.aborted) {
     const started = performance.now();
@@ -75,7 +76,7 @@ export async function poll(intervalMs, signal, task, onError) {
       await task().catch(onError);
     }
     tookMs = [...tookMs, performance.now() - started].slice(-RUNS_JUDGED);
-    const pauseMs = Math.min(5 * intervalMs, Math.max(intervalMs, 4 * Math.min(...tookMs)));
+    const pauseMs = Math.min(longestPauseMs, Math.max(intervalMs, 4 * Math.min(...tookMs)));
     await new Promise((resolve) => setTimeout(resolve, pauseMs));
   }
 }

@@ -2,7 +2,7 @@ import { addressOf, chosenConnector } from "./address.js";
 import { ApiError, call, hasToken, poll, useToken } from "./api.js";
 import { clusterView, health } from "./cluster-view.js";
 import { ConnectorView } from "./connector-view.js";
-import { bar, byName, find, firstRows, keyed, make, show } from "./dom.js";
+import { bar, byName, find, firstRows, keyed, make, orNoMatch, shortenLists, show } from "./dom.js";
 import { isCutOff, Outage } from "./outage.js";
 
 const STATUS_INTERVAL_MS = 2000;
@@ -38,7 +38,8 @@ function render() {
   const matching = status.connectors
     .filter((connector) => connector.name.toLowerCase().includes(search.value.toLowerCase()))
     .sort((left, right) => byName(left.name, right.name));
-  show(find("connectors", HTMLElement), firstRows(matching, LISTED_CONNECTORS, connectorLink));
+  const links = firstRows("connectors", matching, LISTED_CONNECTORS, connectorLink);
+  show(find("connectors", HTMLElement), orNoMatch(links, search.value));
   if (opening) document.querySelector("nav .chosen")?.scrollIntoView({ block: "nearest" });
 }
 
@@ -108,6 +109,7 @@ addEventListener("hashchange", () => {
     viewedConnector = chosenConnector();
     view?.close();
     view = undefined;
+    shortenLists();
   }
   render();
 });

@@ -22,18 +22,23 @@ export function backlogCard(connectors, named) {
   const all = connectors
     .flatMap(({ name, backlogs }) => backlogs.map((backlog) => ({ connector: name, ...backlog })))
     .sort((left, right) => severity(right) - severity(left) || right.bytes - left.bytes);
-  const rows = firstRows(all, LISTED, ({ connector, buffer, items, bytes, oldestMs, growthPerSecond, limit }) => {
-    const link = make("a", "", `${named ? `${connector}: ` : ""}${buffer.replace("->", " → ")}`);
-    link.href = addressOf(connector, { kind: "buffer", name: buffer });
-    const facts = [counted(items, "item"), size(bytes), `oldest ${age(oldestMs)}`, trend(growthPerSecond)];
-    return make(
-      "div",
-      "backlog",
-      keyed(link.href, link),
-      make("span", "quiet", facts.join(" · ")),
-      limit !== null && make("span", "warn", `Writers wait: ${LIMITS[limit]}.`),
-    );
-  });
+  const rows = firstRows(
+    "backlogs",
+    all,
+    LISTED,
+    ({ connector, buffer, items, bytes, oldestMs, growthPerSecond, limit }) => {
+      const link = make("a", "", `${named ? `${connector}: ` : ""}${buffer.replace("->", " → ")}`);
+      link.href = addressOf(connector, { kind: "buffer", name: buffer });
+      const facts = [counted(items, "item"), size(bytes), `oldest ${age(oldestMs)}`, trend(growthPerSecond)];
+      return make(
+        "div",
+        "backlog",
+        keyed(link.href, link),
+        make("span", "quiet", facts.join(" · ")),
+        limit !== null && make("span", "warn", `Writers wait: ${LIMITS[limit]}.`),
+      );
+    },
+  );
   return all.length === 0 ? [] : [make("section", "card backlogs", make("h3", "", "Backlogs"), ...rows)];
 }
 

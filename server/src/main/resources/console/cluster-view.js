@@ -87,7 +87,7 @@ function totals(status, old) {
 /** @param {Status} status */
 function problems(status) {
   const texts = status.connectors.flatMap((connector) => connector.problems);
-  return firstRows(texts, LISTED_CONNECTORS, (text) => make("p", "problem warn", text));
+  return firstRows("problems", texts, LISTED_CONNECTORS, (text) => make("p", "problem warn", text));
 }
 
 /**
@@ -96,13 +96,13 @@ function problems(status) {
  */
 function failures(status) {
   const down = status.servers.filter((server) => !server.up).sort((left, right) => byName(left.id, right.id));
-  return firstRows(down, LISTED_SERVERS, (server) => {
+  return firstRows("failures", down, LISTED_SERVERS, (server) => {
     const affected = status.connectors
       .map(({ name, fragments }) => ({ name, there: fragments.filter(({ copies }) => copies.includes(server.id)) }))
       .filter(({ there }) => there.length > 0)
       .map(({ name, there }) => ({ name, stopped: there.some((fragment) => !fragment.server) }))
       .sort((left, right) => Number(right.stopped) - Number(left.stopped) || byName(left.name, right.name));
-    const links = firstRows(affected, LISTED_CONNECTORS, ({ name, stopped }) => {
+    const links = firstRows(`affected by ${server.id}`, affected, LISTED_CONNECTORS, ({ name, stopped }) => {
       const link = make("a", "", name);
       link.href = addressOf(name);
       const effect = make("span", stopped ? "tag bad" : "tag warn", stopped ? "no leader" : "runs, a copy short");
@@ -132,7 +132,7 @@ function sites(status, old) {
   /** @param {ServerStatus} server */
   const row = (server) => {
     const leads = status.shards.filter((shard) => shard.leader === server.id).length;
-    const state = server.up && server.state === "active" ? "up" : server.up ? server.state : absent;
+    const state = server.up ? stateOf(server, status) : absent;
     return make(
       "div",
       "row",
@@ -149,7 +149,12 @@ function sites(status, old) {
     const servers = status.servers
       .filter((server) => server.site === site)
       .sort((left, right) => Number(left.up) - Number(right.up) || byName(left.id, right.id));
-    return make("section", "card", make("h3", "", `Site ${site}`), ...firstRows(servers, LISTED_SERVERS, row));
+    return make(
+      "section",
+      "card",
+      make("h3", "", `Site ${site}`),
+      ...firstRows(`site ${site}`, servers, LISTED_SERVERS, row),
+    );
   });
   return make("div", "sites", ...cards);
 }
@@ -165,7 +170,7 @@ function shards(status, old) {
   const troubledFirst = [status.catalog, ...status.shards].sort(
     (left, right) => Number(!left.waitingFor) - Number(!right.waitingFor),
   );
-  const rows = firstRows(troubledFirst, LISTED_SHARDS, (shard) =>
+  const rows = firstRows("shards", troubledFirst, LISTED_SHARDS, (shard) =>
     make(
       "div",
       "row shard",
@@ -176,6 +181,18 @@ function shards(status, old) {
     ),
   );
   return make("div", "card", ...rows);
+}
+
+/**
+ * @param {ServerStatus} server one that is up
+ * @param {Status} status
+ */
+function stateOf({ id, state }, status) {
+  if (state !== "draining") {
+    return state === "active" ? "up" : state;
+  }
+  const left = [status.catalog, ...status.shards].filter(({ copies }) => copies.includes(id)).length;
+  return left === 0 ? "drained" : `draining, ${figure(left)} ${left === 1 ? "copy" : "copies"} left`;
 }
 
 /**

@@ -25,6 +25,7 @@ export class ConnectorView {
   /** @type {Set<string>} */
   folded = new Set();
   shape = "";
+  tracing = new AbortController();
   facts = make("p", "quiet facts");
   problem = make("p", "problem");
   legend = make("div", "legend");
@@ -40,6 +41,7 @@ export class ConnectorView {
     this.colourOf = serverColours(status);
     this.picture = new Picture(closed, (vertex) => this.choose(vertex));
     this.panel = new Panel(name, closed, (port) => this.reveal(port));
+    this.log = this.newStepLog();
     this.foldButton = button("", () => this.toggleFolds());
     this.foldButton.hidden = true;
     const tools = make(
@@ -55,7 +57,7 @@ export class ConnectorView {
       "connector",
       make("header", "", make("div", "name", make("h1", "name", name), this.facts), tools),
       make("div", "stage card", this.problem, this.picture.element, this.legend),
-      stepLog(name, closed),
+      this.log,
       this.panel.element,
     );
     poll(
@@ -71,6 +73,12 @@ export class ConnectorView {
     this.status = status;
     this.colourOf = serverColours(status);
     this.panel.select(chosenEnd());
+  }
+
+  newStepLog() {
+    this.tracing.abort();
+    this.tracing = new AbortController();
+    return stepLog(this.name, AbortSignal.any([this.closing.signal, this.tracing.signal]));
   }
 
   close() {
@@ -90,6 +98,12 @@ export class ConnectorView {
   /** @param {Description} description */
   present(description) {
     this.element.classList.remove("unknown");
+    if (this.latest && this.latest.description.ifVersion !== description.ifVersion) {
+      // The steps so far were those of the connector that had this name before.
+      const old = this.log;
+      this.log = this.newStepLog();
+      old.replaceWith(this.log);
+    }
     const atMs = performance.now();
     const shape = JSON.stringify([description.connector, description.nodes.map((node) => node.shard)]);
     const activity = activityOf(description, this.latest?.activity, (atMs - (this.latest?.atMs ?? 0)) / 1000);
@@ -157,6 +171,7 @@ export class ConnectorView {
     const servers = [...new Set(description.nodes.filter((node) => node.shard >= 0).map((node) => node.server))];
     show(this.legend, [
       ...firstRows(
+        "legend",
         servers.sort((left, right) => byName(left ?? "", right ?? "")),
         SERVERS_IN_LEGEND,
         (server) => make("span", "row", swatch(this.colourOf(server)), make("span", "", server ?? "no leader known")),

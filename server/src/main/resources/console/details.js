@@ -1,9 +1,11 @@
 // What the panel says of the port or buffer that is chosen.
 
 import { call } from "./api.js";
-import { counted, figure, firstRows, make } from "./dom.js";
+import { counted, figure, firstRows, make, moreButton, rowLimit } from "./dom.js";
 
 const LISTED_ITEMS = 20;
+/** The most that `inspect` lists. */
+const MOST_ITEMS = 10_000;
 const ITEM_CHARACTERS = 2000;
 
 /** Stands for all of a connector's buffers of dead letters. */
@@ -16,7 +18,7 @@ export const DEAD_LETTERS = "dead letters";
 export async function portDetail(connector, port) {
   const [{ causes }, inspection] = await Promise.all([
     call("why", { port: `${connector}/${port}` }),
-    call("inspect", { connector, limit: port === "dead-letter" ? LISTED_ITEMS : 1, asText: true }),
+    call("inspect", { connector, limit: 1, asText: true }),
   ]);
   const buffers = new Map(inspection.buffers.map((buffer) => [buffer.name, buffer]));
   /** @param {Explanation["causes"][number]} cause */
@@ -26,12 +28,12 @@ export async function portDetail(connector, port) {
   return [
     make("h3", "", "Waits for"),
     ...(causes.length === 0 ? [make("p", "quiet", "Nothing just now.")] : []),
-    ...firstRows(causes, LISTED_ITEMS, (cause) => {
+    ...firstRows("causes", causes, LISTED_ITEMS, (cause) => {
       const buffer = fullBuffer(cause);
       return make("p", "cause", buffer ? `${cause.text} (${fillOf(buffer.fill, buffer.capacity)})` : cause.text);
     }),
     ...clients(inspection, port),
-    ...(port === "dead-letter" ? items(inspection, inspection.deadLetters) : []),
+    ...(port === "dead-letter" ? await deadLetters(connector, inspection) : []),
   ];
 }
 
@@ -40,12 +42,43 @@ export async function portDetail(connector, port) {
  * @param {string} buffer
  */
 export async function bufferDetail(connector, buffer) {
-  const inspection = await call("inspect", { connector, limit: LISTED_ITEMS, asText: true });
-  const content =
-    buffer === DEAD_LETTERS
-      ? inspection.deadLetters
-      : inspection.buffers.find((candidate) => candidate.name === buffer);
-  return content ? items(inspection, content) : [make("p", "bad", "The connector has no such buffer.")];
+  const limit = buffer === DEAD_LETTERS ? 1 : itemLimit();
+  const inspection = await call("inspect", { connector, limit, asText: true });
+  if (buffer === DEAD_LETTERS) {
+    return deadLetters(connector, inspection);
+  }
+  const content = [...inspection.buffers, ...inspection.cells].find((candidate) => candidate.name === buffer);
+  if (content) {
+    return items(inspection, content);
+  }
+  if (!buffer.includes(":$")) {
+    return [make("p", "bad", "The connector has no such buffer.")];
+  }
+  return inspection.unreachable.length > 0
+    ? silence(inspection)
+    : [make("p", "quiet", "The cell is empty, or holds what it began with.")];
+}
+
+function itemLimit() {
+  return Math.min(MOST_ITEMS, rowLimit("items", LISTED_ITEMS));
+}
+
+/**
+ * Only `dead-list` has their causes.
+ * @param {string} connector
+ * @param {Inspection} inspection
+ */
+async function deadLetters(connector, inspection) {
+  const wanted = Math.min(itemLimit(), inspection.deadLetters.fill ?? 0);
+  /** @type {Item[]} */
+  const letters = [];
+  /** @type {DeadLetterPage | undefined} */
+  let page;
+  while (letters.length < wanted && page?.next !== null) {
+    page = await call("dead-list", { connector, after: page?.next, asText: true });
+    letters.push(...page.letters);
+  }
+  return items(inspection, { ...inspection.deadLetters, items: letters.slice(0, wanted) });
 }
 
 /** @param {{name: string}} buffer */
@@ -72,7 +105,7 @@ function clients(inspection, port) {
   }
   return [
     make("h3", "", counted(known.length, "client")),
-    ...firstRows(known, LISTED_ITEMS, ({ client, done, nextSeq, waiting }) =>
+    ...firstRows("clients", known, LISTED_ITEMS, ({ client, done, nextSeq, waiting }) =>
       make(
         "div",
         "row client",
@@ -93,22 +126,31 @@ function clients(inspection, port) {
  */
 function items(inspection, { fill, items: shown }) {
   const hidden = (fill ?? 0) - shown.length;
+  // Fewer items than were asked for are all that fit in an answer.
+  const more =
+    shown.length < rowLimit("items", LISTED_ITEMS)
+      ? make("p", "quiet more", `and ${figure(hidden)} more`)
+      : moreButton("items", shown.length, hidden);
   return [
     make("h3", "", fill === null ? "Number of items not known" : `${counted(fill, "item")}, oldest first`),
     ...(fill === null ? silence(inspection) : []),
     ...shown.flatMap(item),
-    ...(hidden > 0 ? [make("p", "quiet more", `and ${figure(hidden)} more`)] : []),
+    ...(hidden > 0 ? [more] : []),
   ];
 }
 
-/** @param {BufferContent["items"][number]} item */
-function item({ value, opaque }) {
+/** @param {Item} item */
+function item({ value, opaque, omitted, buffer, error }) {
   const start = value.slice(0, ITEM_CHARACTERS).replace(/\p{Surrogate}$/u, "");
   const notes = [
     ...(opaque ? ["Opaque bytes."] : []),
     ...(start.length < value.length ? [`Cut short: ${figure(value.length - start.length)} more characters.`] : []),
   ];
-  return [make("code", "item", start), ...notes.map((note) => make("p", "quiet more", note))];
+  return [
+    make("code", "item", omitted ? "(too large to show)" : start),
+    ...(error ? [make("p", "cause warn", `From ${buffer?.replace("->", " → ")}: ${error}`)] : []),
+    ...notes.map((note) => make("p", "quiet more", note)),
+  ];
 }
 
 /** @param {Inspection} inspection */

@@ -106,16 +106,56 @@ export function counted(count, noun) {
 
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
+/** @type {Map<string, number>} how many rows the user has asked for, by the list's name */
+const lengthened = new Map();
+
+/**
+ * @param {string} list
+ * @param {number} atFirst
+ */
+export function rowLimit(list, atFirst) {
+  return lengthened.get(list) ?? atFirst;
+}
+
+export function shortenLists() {
+  lengthened.clear();
+}
+
+/**
+ * Doubles a list's {@link rowLimit}, which shows at its next refresh.
+ * @param {string} list
+ * @param {number} shown
+ * @param {number} hidden
+ */
+export function moreButton(list, shown, hidden) {
+  const lengthen = () => {
+    lengthened.set(list, 2 * shown);
+    more.textContent = "Asking…";
+  };
+  const more = button("quiet more", lengthen, `and ${figure(hidden)} more`);
+  return keyed(`${list} after ${shown}`, more);
+}
+
 /**
  * The first of many rows, so that a page stays quick however large the cluster.
  * @template T
+ * @param {string} list names it among those of the page
  * @param {T[]} items
- * @param {number} limit
+ * @param {number} atFirst
  * @param {(item: T) => HTMLElement} row
  */
-export function firstRows(items, limit, row) {
+export function firstRows(list, items, atFirst, row) {
+  const limit = rowLimit(list, atFirst);
   const rows = items.slice(0, limit).map(row);
-  return items.length > limit ? [...rows, make("p", "quiet more", `and ${figure(items.length - limit)} more`)] : rows;
+  return items.length > limit ? [...rows, moreButton(list, limit, items.length - limit)] : rows;
+}
+
+/**
+ * @param {HTMLElement[]} rows those that a search has left
+ * @param {string} sought
+ */
+export function orNoMatch(rows, sought) {
+  return rows.length === 0 && sought !== "" ? [make("p", "quiet", "No name matches.")] : rows;
 }
 
 /**

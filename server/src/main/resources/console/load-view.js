@@ -67,7 +67,7 @@ function connectors(top, byFill) {
       )
     : top.connectors;
   const most = Math.max(1, busyness(top.connectors[0]));
-  const rows = firstRows(ranked, LISTED, (connector) =>
+  const rows = firstRows("busiest connectors", ranked, LISTED, (connector) =>
     row(
       link(connector.name),
       (byFill ? held(connector) : rates(connector)) + (connector.complete || connector.fill === null ? "" : " or more"),
@@ -86,7 +86,7 @@ function servers(top, byFill) {
   const size = (server) => (byFill ? server.bufferedBytes : server.stepsPerSecond) ?? -1;
   const ranked = top.servers.toSorted((left, right) => size(right) - size(left));
   const most = Math.max(1, size(ranked[0]));
-  const rows = firstRows(ranked, LISTED, (server) => {
+  const rows = firstRows("busiest servers", ranked, LISTED, (server) => {
     const slow = server.speed !== null && server.speed < 1 ? `, at ${figure(100 * server.speed)}% speed` : "";
     const cpu = server.cpu === null ? "" : ` · ${server.cpu.toFixed(2)} cores${slow}`;
     const steps = server.stepsPerSecond === null ? NOT_KNOWN : `${figure(server.stepsPerSecond)} steps/s${cpu}`;
@@ -102,7 +102,7 @@ function deadLetters(top) {
     .map(({ name, deadLetters }) => ({ name, count: deadLetters ?? 0 }))
     .filter(({ count }) => count > 0)
     .toSorted((left, right) => right.count - left.count);
-  const rows = firstRows(holders, LISTED, ({ name, count }) =>
+  const rows = firstRows("dead letters", holders, LISTED, ({ name, count }) =>
     make("div", "row", link(name), make("span", "tag warn", counted(count, "dead letter"))),
   );
   return rows.length === 0 ? [] : [make("div", "card dead", make("h3", "", "Dead letters"), ...rows)];
@@ -110,7 +110,7 @@ function deadLetters(top) {
 
 /** @param {Top} top */
 function moves(top) {
-  const rows = firstRows(top.moves, LISTED, (move) =>
+  const rows = firstRows("moves", top.moves, LISTED, (move) =>
     make(
       "div",
       "row move",

@@ -62,7 +62,7 @@ export class Outage {
     show(this.banner, [
       make("strong", "", headline),
       make("span", "", detail),
-      ...firstRows(others, LINKED_SERVERS, (server) => {
+      ...firstRows("other servers", others, LINKED_SERVERS, (server) => {
         const link = make("a", "", `Open on ${server.id}${server.up || cutOff ? "" : " (was down)"}`);
         link.href = `${server.http}/${location.hash}`;
         return keyed(link.href, link);

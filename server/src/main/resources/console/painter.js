@@ -146,8 +146,9 @@ export class Painter {
   fillCaption(kind, channels, x, y) {
     const { fill, capacity } = this.content(channels);
     const share = `${Number.isNaN(fill) ? "?" : figure(fill)} of ${figure(capacity)}`;
-    if (kind !== "Fifo") this.text(`${kind.toLowerCase()}: ${share}`, x, y, QUIET, 11);
-    else if (capacity > 1) this.text(share, x, y, QUIET, 11);
+    const size = Math.min(20, Math.max(11, 10 / this.scale));
+    if (kind !== "Fifo") this.text(`${kind.toLowerCase()}: ${share}`, x, y, QUIET, size);
+    else if (capacity > 1) this.text(share, x, y, QUIET, size);
   }
 
   /** @param {Vertex} vertex */
@@ -185,9 +186,9 @@ export class Painter {
   caption(vertex) {
     const { x, y, label } = vertex;
     if (vertex.kind === "node") {
-      this.text(label, x, y - 16, QUIET, 11);
+      this.text(shortened(label), x, y - 16, QUIET, 11);
     } else if (vertex.kind === "fold") {
-      this.text(label, x, y - 7, INK, 12, 600);
+      this.text(shortened(label), x, y - 7, INK, 12, 600, FOLD_WIDTH - 10);
       if (this.content(vertex.channels).capacity > 0) {
         this.gauge(x, y + 9, 90, 8, vertex.channels);
       } else {
@@ -249,11 +250,11 @@ export class Painter {
    * @param {string} colour
    * @param {number} size
    */
-  text(words, x, y, colour, size, weight = 400) {
+  text(words, x, y, colour, size, weight = 400, widest = Number.MAX_SAFE_INTEGER) {
     if (words) {
       this.pen.font = `${weight} ${size}px ${FONT}`;
       this.pen.fillStyle = colour;
-      this.pen.fillText(words.length > 18 ? `${words.slice(0, 17)}…` : words, x, y, 9.5 * size);
+      this.pen.fillText(words, x, y, widest);
     }
   }
 
@@ -324,4 +325,12 @@ export class Painter {
     const colour = Number.parseInt(this.colour(node).slice(1), 16);
     return `rgb(${[16, 8, 0].map((shift) => Math.round(219 + 0.14 * ((colour >> shift) & 255)))})`;
   }
+}
+
+/**
+ * Names that are alike mostly differ at one of their ends.
+ * @param {string} name
+ */
+function shortened(name) {
+  return name.length > 18 ? `${name.slice(0, 9)}…${name.slice(-8)}` : name;
 }

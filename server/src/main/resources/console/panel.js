@@ -3,7 +3,7 @@ import { addressOf } from "./address.js";
 import { poll } from "./api.js";
 import { backlogCard } from "./backlogs.js";
 import { bufferDetail, DEAD_LETTERS, fillOf, holdsDeadLetters, portDetail } from "./details.js";
-import { bar, button, byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
+import { bar, button, byName, counted, figure, firstRows, keyed, make, orNoMatch, show, swatch } from "./dom.js";
 
 const REFRESH_MS = 1500;
 const LISTED_ROWS = 100;
@@ -66,24 +66,30 @@ export class Panel {
       ...description.connector.ports.flatMap((port) => ifSilent(port.operation.toLowerCase(), port.name, 0)),
       ...(deployed?.buffers ?? []).flatMap((buffer) => ifSilent("pop", buffer.name, buffer.capacity)),
     ].sort((left, right) => byName(left.name, right.name));
-    const ports = ["put", "take"].flatMap((kind) => listed.filter((end) => end.kind === kind));
-    const buffers = withDeadLettersAsOne(listed.filter((end) => end.kind === "pop")).sort(
-      (left, right) => urgency(right) - urgency(left),
-    );
+    const ports = ["put", "take"]
+      .flatMap((kind) => listed.filter((end) => end.kind === kind))
+      .sort((left, right) => Number(isHeldUp(right)) - Number(isHeldUp(left)));
+    const cells = listed
+      .filter((end) => end.kind === "cell" && end.waiting === 1)
+      .map((cell) => ({ ...cell, capacity: 1, fullness: 1 }));
+    const buffers = withDeadLettersAsOne(listed.filter((end) => end.kind === "pop"))
+      .sort((left, right) => urgency(right) - urgency(left))
+      .concat(cells);
     this.render = () => {
       /** @param {Listed} end */
       const wanted = (end) => end.name.toLowerCase().includes(this.search.value.toLowerCase());
-      const portRows = firstRows(ports.filter(wanted), LISTED_ROWS, (end) =>
+      const portRows = firstRows("ports", ports.filter(wanted), LISTED_ROWS, (end) =>
         this.row(
           "port",
           end.name,
-          swatch(colourOf(servers.get(end.name) ?? null)),
+          // Dead letters lie wherever they failed, so their port has no node on a server.
+          swatch(servers.has(end.name) ? colourOf(servers.get(end.name) ?? null) : "transparent"),
           make("span", "name", make("span", "", end.name), make("small", "quiet", end.kind)),
           make("span", end.perSecond > 0 ? "quiet" : "warn", waitingAt(end)),
           make("span", "rate", end.perSecond > 0 ? `${figure(Math.max(1, end.perSecond))}/s` : ""),
         ),
       );
-      const bufferRows = firstRows(buffers.filter(wanted), LISTED_ROWS, (end) =>
+      const bufferRows = firstRows("buffers", buffers.filter(wanted), LISTED_ROWS, (end) =>
         this.row(
           "buffer",
           end.name,
@@ -93,13 +99,14 @@ export class Panel {
         ),
       );
       const refusals = firstRows(
+        "refusals",
         ports.filter((end) => end.refused && wanted(end)),
         LISTED_ROWS,
         (end) =>
           make("p", "refusal warn", `${end.name} refused ${counted(end.refused ?? 0, "put")}: ${end.lastRefusal}`),
       );
-      show(this.ports, [make("h3", "", "Ports"), ...portRows, ...refusals]);
-      show(this.buffers, [make("h3", "", "Buffers"), ...bufferRows]);
+      show(this.ports, [make("h3", "", "Ports"), ...orNoMatch(portRows, this.search.value), ...refusals]);
+      show(this.buffers, [make("h3", "", "Buffers"), ...orNoMatch(bufferRows, this.search.value)]);
       this.buffers.hidden = buffers.length === 0;
     };
     this.render();
@@ -156,7 +163,7 @@ export class Panel {
       if (!signal.aborted) {
         const copy = keyed(
           fullName,
-          button("", () => navigator.clipboard?.writeText(fullName), "Copy name"),
+          button("", () => copyText(fullName), "Copy name"),
         );
         show(this.detail, [make("div", "row", make("h2", "name", name), copy), ...rows]);
         // Once for the question, and once for the first answer, which needs more room.
@@ -202,6 +209,29 @@ function deadLetters({ waiting, fullness }) {
  */
 function urgency({ fullness, capacity }) {
   return fullness === 1 ? Math.min(capacity, 2) : 0;
+}
+
+/**
+ * A page that came over plain HTTP has no `navigator.clipboard`.
+ * @param {string} text
+ */
+function copyText(text) {
+  /** @param {ClipboardEvent} event */
+  const fill = (event) => {
+    event.clipboardData?.setData("text/plain", text);
+    event.preventDefault();
+  };
+  document.addEventListener("copy", fill);
+  if (!document.execCommand("copy")) navigator.clipboard?.writeText(text);
+  document.removeEventListener("copy", fill);
+}
+
+/**
+ * Requests come and go at a port that flows, and its row must not jump with them.
+ * @param {Listed} port
+ */
+function isHeldUp({ waiting, perSecond }) {
+  return (waiting ?? 0) > 0 && perSecond === 0;
 }
 
 /** @param {Listed} port */

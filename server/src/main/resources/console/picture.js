@@ -4,6 +4,8 @@ import { bounds, hit } from "./shapes.js";
 
 /** Room for the ports' names at the sides. */
 const MARGIN = { x: 125, y: 60 };
+const NAME_CHARACTERS = { inMargin: 13, most: 40 };
+const CHARACTER_WIDTH = 8;
 const READABLE_SCALE = 0.4;
 const LARGEST_FIT = 1.35;
 const SHORTEST_FRAME_MS = 33;
@@ -61,9 +63,14 @@ export class Picture {
   fit() {
     if (this.scene) {
       const box = bounds(this.scene.graph);
+      const longest = this.scene.description.connector.ports.reduce(
+        (most, port) => Math.max(most, port.name.length),
+        NAME_CHARACTERS.inMargin,
+      );
+      const side = MARGIN.x + CHARACTER_WIDTH * (Math.min(longest, NAME_CHARACTERS.most) - NAME_CHARACTERS.inMargin);
       const scale = Math.min(
         LARGEST_FIT,
-        this.element.clientWidth / (box.right - box.left + 2 * MARGIN.x),
+        this.element.clientWidth / (box.right - box.left + 2 * side),
         this.element.clientHeight / (box.bottom - box.top + 2 * MARGIN.y),
       );
       this.lookAt({ x: (box.left + box.right) / 2, y: (box.top + box.bottom) / 2, scale });

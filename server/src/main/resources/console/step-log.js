@@ -15,7 +15,7 @@ const REST_MS = 1000;
  * @param {AbortSignal} closed
  */
 export function stepLog(connector, closed) {
-  const rows = make("div", "steps", make("p", "quiet", "Waiting for a step…"));
+  const rows = make("div", "steps", make("p", "quiet", "Waiting for a step. Earlier ones are not shown."));
   const note = make("span", "quiet");
   const problem = make("span", "bad");
   const toggle = button("", () => (following.signal.aborted ? follow() : pause()));
@@ -41,6 +41,8 @@ export function stepLog(connector, closed) {
       (error) => {
         problem.textContent = error.message;
       },
+      // A trace that lasts long is not a slow call, so it earns no longer rest.
+      REST_MS,
     );
   }
 

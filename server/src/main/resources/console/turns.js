@@ -1,6 +1,20 @@
 // A browser has six connections to a server for all its pages together, and a trace keeps one.
 
 const LOCKS = ["trace 1", "trace 2"];
+/** Longer than a page rests between two turns. */
+const ALONE_AFTER_MS = 5000;
+
+const pages = new BroadcastChannel("trace");
+let heardAtMs = -Infinity;
+pages.addEventListener("message", () => {
+  heardAtMs = performance.now();
+});
+
+/** Without locks, pages say that they trace, and each rests in between while it hears another. */
+async function othersTrace() {
+  pages.postMessage(null);
+  return performance.now() - heardAtMs < ALONE_AFTER_MS;
+}
 
 /**
  * Runs a task that keeps a connection, in turns with the server's other pages.
@@ -10,7 +24,7 @@ const LOCKS = ["trace 1", "trace 2"];
 export async function inTurn(signal, task) {
   // Only a page that came over TLS or from loopback has locks.
   if (!navigator.locks) {
-    return task(async () => true);
+    return task(othersTrace);
   }
   const { held = [], pending = [] } = await navigator.locks.query();
   /** @param {string} name */

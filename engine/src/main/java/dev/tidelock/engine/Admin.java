@@ -128,7 +128,7 @@ public interface Admin {
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */
     List<PartReport> report();
 
-    /** Lists up to {@code limit} items of a buffer whose reading end is here, oldest first, once they are saved. */
+    /** Lists up to {@code limit} items of a cell, or of a buffer whose reading end is here, oldest first, once they are saved. */
     default void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
         items(deployment, buffer, null, limit, saved);
     }

@@ -30,7 +30,7 @@ public record PartReport(
      * @param lastRefusal the cause of the last of those
      * @param waiting operations at a port, items in a buffer as this end knows them, or 1 for a cell whose content is
      *     not its initial one
-     * @param heldBytes of the items in a buffer as this end knows them
+     * @param heldBytes of the items in a buffer as this end knows them, or of a cell's content
      * @param capacity of a buffer; otherwise 0
      * @param fullness of a buffer, from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      * @param overLimit whether it holds as many bytes as it may

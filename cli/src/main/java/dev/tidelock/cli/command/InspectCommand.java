@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "inspect",
         header = {
-            "List a connector's buffered items, dead letters and uncollected outcomes.",
+            "List a connector's buffered items, cells, dead letters and uncollected outcomes.",
             "",
             "  tidelock inspect queue",
             "  tidelock inspect release --key MSKU-42",
@@ -75,6 +75,9 @@ final class InspectCommand implements Callable<Integer> {
         for (Inspect.BufferContent buffer : listed) {
             Object fill = buffer.fill() == null ? "an unknown number" : buffer.fill();
             printItems("%s holds %s of %d".formatted(buffer.name(), fill, buffer.capacity()), buffer);
+        }
+        if (key == null) {
+            reply.cells().forEach(cell -> printItems(cell.name() + " holds 1 of 1", cell));
         }
         Long deadLetters = reply.deadLetters().fill();
         printItems(

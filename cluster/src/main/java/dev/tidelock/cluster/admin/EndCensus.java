@@ -7,6 +7,7 @@ import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class EndCensus {
     private final Layout layout;
     private final Map<EndName, EndReport> ends = new LinkedHashMap<>();
     private final Map<String, Layout.BufferPlace> buffers = new LinkedHashMap<>();
+    private final List<Layout.BufferPlace> filledCells = new ArrayList<>();
     private final Fills fills = new Fills();
     private final Set<Integer> silent;
 
@@ -36,6 +38,9 @@ final class EndCensus {
                 .forEach((shard, part) -> {
                     silent.remove(shard);
                     part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
+                    part.all().stream()
+                            .filter(end -> end.kind() == End.Kind.CELL && end.waiting() > 0)
+                            .forEach(cell -> filledCells.add(asBuffer(cell, shard)));
                     Queries.Fill.of(layout.id(), part.all()).forEach(fills::add);
                 });
         // A shard that has yet to install its part answers with no ends.
@@ -48,6 +53,16 @@ final class EndCensus {
                                 .map(buffer -> buffer.reader().shard()))
                 .filter(shards::contains)
                 .forEach(silent::add);
+    }
+
+    private static Layout.BufferPlace asBuffer(EndReport cell, int shard) {
+        var place = new Layout.Place(shard, cell.region());
+        return new Layout.BufferPlace(cell.name(), 1, place, place, false);
+    }
+
+    /** The cells that hold something other than their initial content, each as a buffer of one place. */
+    List<Layout.BufferPlace> filledCells() {
+        return filledCells;
     }
 
     Collection<EndReport> all() {

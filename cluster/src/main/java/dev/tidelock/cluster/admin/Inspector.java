@@ -21,7 +21,6 @@ import dev.tidelock.cluster.shard.Copy;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Letters;
-import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.Connector;
@@ -105,18 +104,15 @@ final class Inspector {
         EndCensus ends = ends(layout);
         ItemCensus items = items(layout, ends, limit, key);
         List<Inspect.BufferContent> buffers = layout.buffers().stream()
-                .map(buffer -> new Inspect.BufferContent(
-                        buffer.name(),
-                        ends.fill(buffer.name()),
-                        buffer.capacity(),
-                        items.of(buffer).stream()
-                                .map(item -> shown(item, asText))
-                                .toList()))
+                .map(buffer -> content(buffer, ends.fill(buffer.name()), items, asText))
                 .toList();
         return new Inspect.Reply(
                 deployment.name(),
                 buffers.stream()
                         .filter(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name()))
+                        .toList(),
+                ends.filledCells().stream()
+                        .map(cell -> content(cell, 1L, items, asText))
                         .toList(),
                 deadLetters(buffers.stream()
                         .filter(buffer -> Layout.BufferPlace.isForDeadLetters(buffer.name()))
@@ -218,7 +214,7 @@ final class Inspector {
     private ItemCensus items(Layout layout, EndCensus ends, int limit, @Nullable String key) {
         ItemCensus items = new ItemCensus(
                 layout,
-                layout.buffers().stream()
+                Stream.concat(layout.buffers().stream(), ends.filledCells().stream())
                         .sorted(Comparator.comparing(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name())))
                         .toList(),
                 ends);
@@ -237,8 +233,15 @@ final class Inspector {
                 .toList();
     }
 
-    private static Inspect.Item shown(Queries.Item item, boolean asText) {
-        return new Inspect.Item(item.json(asText), item.opaque());
+    private static Inspect.BufferContent content(
+            Layout.BufferPlace buffer, @Nullable Long fill, ItemCensus items, boolean asText) {
+        return new Inspect.BufferContent(
+                buffer.name(),
+                fill,
+                buffer.capacity(),
+                items.of(buffer).stream()
+                        .map(item -> new Inspect.Item(item.json(asText), item.opaque()))
+                        .toList());
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */

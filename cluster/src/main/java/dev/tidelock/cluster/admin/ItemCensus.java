@@ -33,7 +33,8 @@ final class ItemCensus {
     ItemCensus(Layout layout, List<Layout.BufferPlace> buffers, EndCensus ends) {
         this.layout = layout;
         for (Layout.BufferPlace buffer : buffers) {
-            EndReport end = ends.get(End.Kind.POP, buffer.name());
+            EndReport cell = ends.get(End.Kind.CELL, buffer.name());
+            EndReport end = cell != null ? cell : ends.get(End.Kind.POP, buffer.name());
             if (end != null && end.waiting() > 0) {
                 long held = end.heldBytes() + end.waiting() * Queries.BYTES_AROUND_AN_ITEM;
                 // Twice as much, since other items may have taken their places by now.

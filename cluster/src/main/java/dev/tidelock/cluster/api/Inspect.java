@@ -21,10 +21,16 @@ public record Inspect(
         this(connector, limit, asText, null);
     }
 
-    /** {@code unreachable} names, in words, the parts that did not answer. Their ports are left out. See {@link Status.Reply} for {@code unconfirmed}. */
+    /**
+     * See {@link Status.Reply} for {@code unconfirmed}.
+     *
+     * @param cells those that hold something other than their initial content
+     * @param unreachable in words, the parts that did not answer. Their ports and cells are left out.
+     */
     public record Reply(
             String connector,
             List<BufferContent> buffers,
+            List<BufferContent> cells,
             BufferContent deadLetters,
             List<PortClients> ports,
             List<String> unreachable,

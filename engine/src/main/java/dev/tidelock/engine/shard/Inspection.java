@@ -17,6 +17,7 @@ import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -101,7 +102,8 @@ final class Inspection {
         Long nextItem = end instanceof BufferEnd buffered && buffered.isSplit()
                 ? end.store.items().end()
                 : null;
-        long heldBytes = end.store.items().bytes();
+        Value content = end.store.content();
+        long heldBytes = content == null ? end.store.items().bytes() : content.size();
         double fullness = end instanceof BufferEnd buffered ? buffered.fullness() : 0;
         KeyedBuffer keyed =
                 end.store.keyed() == null || end.store.isBehindFace() ? null : part.keyed(end.definition.name());

@@ -59,6 +59,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deployments on one leader: adds and removes them, and passes each what its neighbours say. */
@@ -406,8 +407,17 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             return;
         }
         if (key != null || !page(deployment, buffer, Long.MIN_VALUE, limit, page -> saved.accept(page.items()))) {
-            context.afterCommit(() -> saved.accept(List.of()));
+            List<Value> held = part == null || key != null ? List.of() : contentOfCell(part, buffer);
+            context.afterCommit(() -> saved.accept(held));
         }
+    }
+
+    private static List<Value> contentOfCell(AssembledPart part, String name) {
+        return part.ends().stream()
+                .filter(end ->
+                        end.kind() == End.Kind.CELL && end.definition.name().equals(name))
+                .flatMap(end -> Stream.ofNullable(end.store.content()))
+                .toList();
     }
 
     @Override
