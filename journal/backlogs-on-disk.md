@@ -67,7 +67,7 @@ one recall could load 65,536 large items. So nothing is sealed or read for a con
 ### Spill stays
 
 The plan was to delete it. But a server whose heap is smaller than the one that wrote its log must hold what it cannot refuse, and cells and saved puts cannot be chunks:
-[that case](saved-puts-crash-smaller-heap.md) would have come back. Chunks that only one copy has could not be mended from another, either. So `Spill` remains for that, for
+[that case](bugs/saved-puts-crash-smaller-heap.md) would have come back. Chunks that only one copy has could not be mended from another, either. So `Spill` remains for that, for
 overfull snapshots of earlier releases, and for the packed outcomes of small parts that have ended. Those reads still block a loop. `Bundling` is gone.
 
 ## Ages

@@ -6,9 +6,9 @@ given two commits before (`faults/lossy_passes_redirected_take.py`), and at port
 | Option | Verdict |
 |---|---|
 | Send requests before `opened` | It only shortens the race. A library has several openings under way, and each would carry puts that a cancel must then chase. |
-| Pass the stream's request on | Tried: [a dead client's put fired](dead-client-outlives-change.md). |
+| Pass the stream's request on | Tried: [a dead client's put fired](bugs/dead-client-outlives-change.md). |
 | Hold each port until its own clients are back | A rival at another port passes meanwhile. |
-| Wait a fixed time | That was [0.3.0's 2 s](change-forgets-arriving-take.md), paid by every change. |
+| Wait a fixed time | That was [0.3.0's 2 s](bugs/change-forgets-arriving-take.md), paid by every change. |
 | Thaw once the very streams that were ended have each sent a request | Chosen. |
 
 0.3.0 set the last aside because an idle session never asks. Libraries now send a request on each new stream, if need be an empty one. A stream that never sent any is not waited for.

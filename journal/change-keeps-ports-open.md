@@ -1,6 +1,6 @@
 # A change keeps its ports open
 
-**Problem.** A frozen part turned requests away, and [the new one waited 2 s for them](change-forgets-arriving-take.md). So a timer decided whether a `lossy` lost an item, and it did if a client was slower.
+**Problem.** A frozen part turned requests away, and [the new one waited 2 s for them](bugs/change-forgets-arriving-take.md). So a timer decided whether a `lossy` lost an item, and it did if a client was slower.
 At ports that save nothing, repeats raced and a younger writer could go first (`new_leader_passes_older_writers --fault change`).
 
 **Choice.** The state travels in two portions. Items, cells and outcomes cannot change in a drained part, and may be large, so they go first, while the old ports stay open. Names, generations, dones and saved
@@ -15,7 +15,7 @@ requests follow once those ports have closed. Meanwhile the new leader parks its
 | Let a paused part refuse | A take would be refused beside a full buffer, and the outcomes that were sent would be out of date. |
 | Pass on all requests at plain ports | A reader that died as it was redirected would swallow a window of items. With only its first take, it is one item, which is kept under its name. |
 
-Even that one item [broke a promise](dead-client-outlives-change.md), so a stream's first request is no longer passed on at a plain port.
+Even that one item [broke a promise](bugs/dead-client-outlives-change.md), so a stream's first request is no longer passed on at a plain port.
 
 **Old data.** The stored stage `FROZEN` still means closed ports, and the open one is the new `PAUSED`. So a change that an earlier release left half done takes no request at a part whose successor
 is whole already. `Effect.Returns` is read and ignored.

@@ -11,7 +11,7 @@ The verdicts come from reading, unless a run is named. Changes of signatures and
 | `GroupTest`, a follower that loses sight of its leader | Yes: a cut link is now bypassed. | No test cut one real link and then checked the term. | `norDoesOneWhoseLinkFromTheLeaderIsCut` does, and passes. |
 | `InheritanceTest`, gathering items | No, the check moved to `Room`. | The exact boundary of what fits. | `RoomTest.whatJustFitsIsLetIn` has it, and passes. |
 | `faults/doubt_blocks_other_clients.py` | Yes: relaying hid its bug. | The new one asked the cut-off server for the leader, and so had no verdict on either release. | It asks the port's own server. It fails on 0.2.0 and passes now. |
-| The audit's load for the balancer (04d8025) | No. | Doubling it hid [a bug](balancer-overrates-local-servers.md). | 12,000 again. |
+| The audit's load for the balancer (04d8025) | No. | Doubling it hid [a bug](bugs/balancer-overrates-local-servers.md). | 12,000 again. |
 | The audit's wait in a cut (04d8025) | In part: a put must wait behind a stuck take. | It excused a server that was back, and no longer asked for a step before the heal. | Both are checked again, with tests. A server that is only cut off must also answer in time. |
 
 ## As strict
@@ -81,8 +81,8 @@ Each ran once, with seed 1, on three cores of a crowded machine. `audit/full` wa
 
 | Run | Result |
 |---|---|
-| The probes | One of 319 expectations fails: [takes that begin together](takes-at-once-pass-older-writer.md). |
-| `presences`, with `kill-all` and `pause` | Exit 1: four steps passed a request that [lay unread](connections-lie-unread.md) for up to 4.9 s. The clients went on through `unknown`. |
+| The probes | One of 319 expectations fails: [takes that begin together](bugs/takes-at-once-pass-older-writer.md). |
+| `presences`, with `kill-all` and `pause` | Exit 1: four steps passed a request that [lay unread](bugs/connections-lie-unread.md) for up to 4.9 s. The clients went on through `unknown`. |
 | The same after that fix, beside a build | Exit 4. No promise was broken. Requests lay unread for up to 1.4 s at the cold start, and a pause cost 2.33 s. |
 | `moves`, with `balance` | Exit 0. |
 | `absences`, with `terminate-in-cut` | Exit 0, with a wait of 1.61 s. |
@@ -100,7 +100,7 @@ Another independent model reviewer checked these, commit by commit. Again the ve
 | `OperatorTest`, `inspect` | No. | An answer with a wrong fill was skipped. | The fill must be 1 unless a shard is named as unreachable. It passed 11 runs. |
 | `DataFolderTest` | It was weak from the start. | It passed if `isPutBack()` was always false. | It must be true wherever files have birth times, and is. |
 | `DoubtTest` (87e1da78) | No. | The cut after a shard's single step, with its bound on the gap. | It is back beside the new form. Its four cases that were expected to fail pass too. |
-| `PledgesTest.aLocalStepDoesNotWait…` | Its 10 ms conflict with [the order of writers](new-leader-passes-older-writers.md). That fix costs 300 ms. | No request came right after the failover. | Both forms run, and must be done 310 ms after it. |
+| `PledgesTest.aLocalStepDoesNotWait…` | Its 10 ms conflict with [the order of writers](bugs/new-leader-passes-older-writers.md). That fix costs 300 ms. | No request came right after the failover. | Both forms run, and must be done 310 ms after it. |
 | `DurableWaitingTest.aPortThatSavesForItsSuccessor…` | Yes: it wanted a put to outlive the session that the freeze had ended. | Nothing showed that the item can still flow. | The writer repeats its put, and that alone fires. |
 | `memory_soak` (defacd22) | No. | Its 16 loads had 87 s in place of 280, and three were cut short in a run. | They have 280 s again. In one run all ended, though two could not reach the overloaded servers, and no server died. |
 | `fast_clock_revives_abandoned_backup` | No, but it passed without the fix. | The tester's case with one clock ahead. | It is `--when tuesday --one`, and passed its run. |
@@ -142,7 +142,7 @@ Those of `StarvationTest`, `NearStepsTest` and `OrderTest` gave the same figures
 
 ### A sentence in docs/clients.md
 
-[The condition on a client's death](death-during-failover.md) narrows that sentence, but not what 0.2.0's documents promised together. The sentence named no time, and linked to docs/promises.md.
+[The condition on a client's death](bugs/death-during-failover.md) narrows that sentence, but not what 0.2.0's documents promised together. The sentence named no time, and linked to docs/promises.md.
 That page withdrew a request on the close of a connection "to a live server", and a dead client's requests "at the latest by their timeout or lease". Both still stand.
 
 ## From 31185427 to 36974966
@@ -160,7 +160,7 @@ A third independent model reviewer read these, the restorations above among them
 | `memory_soak` | Stricter. No number of loads has less time than it had. |
 | `fast_clock_revives_abandoned_backup`, `histories.py` | As strict. Without `--one`, the same servers start with the same clocks. |
 | `restored_catalog_deletes_copies` | Stricter. Its two `fixed` rows now run different ways, with the old verdict. |
-| `near_step_starves_behind_far_ones` | The script is unchanged, but its row went from `fixed` to `open`. That is the price of [a later fix](kept-buffer-stalls-its-reader.md), and a known issue. |
+| `near_step_starves_behind_far_ones` | The script is unchanged, but its row went from `fixed` to `open`. That is the price of [a later fix](bugs/kept-buffer-stalls-its-reader.md), and a known issue. |
 
 That reviewer then merged repeated set-up in five tests of `sim` and `cluster` and in fifteen fault scripts, with the same steps, waits and verdicts. Each passed, or failed as expected, in one run.
 Two scripts were also run against 0.2.0, and still fail there. The next reviewer checked that change.
@@ -173,9 +173,9 @@ A fourth independent model reviewer read these, and ran those that are marked so
 
 | Test | What was lost | Now |
 |---|---|---|
-| `AbandonedHistoryTest.twoCopiesThatWentOnFromLongBefore…` (run) | The copies had to agree even while its bug showed. The days and the records are the same. | Not restored, since the old form fails: the copies differ, though each counts as caught up. That is the price of [a fix](upgrade-discards-two-copies.md), and a known issue. |
+| `AbandonedHistoryTest.twoCopiesThatWentOnFromLongBefore…` (run) | The copies had to agree even while its bug showed. The days and the records are the same. | Not restored, since the old form fails: the copies differ, though each counts as caught up. That is the price of [a fix](bugs/upgrade-discards-two-copies.md), and a known issue. |
 | `memory_soak`, the two rows with all loads | They went from `fixed` to `manual`, so `faults/check fixed` leaves them out. The script is unchanged. | Not restored, since [a server died](unreserved-memory.md#how-much-is-live-open) in one run of six. That is a known issue. |
-| `SplitBufferTest.itFillsTheFreePlacesAndNoMore` (run) | As an expected failure, it also passed if the buffer was overfilled. | It bounds the puts again. That too few complete is the price of [undoing a fix](restart-shuts-split-buffer.md). |
+| `SplitBufferTest.itFillsTheFreePlacesAndNoMore` (run) | As an expected failure, it also passed if the buffer was overfilled. | It bounds the puts again. That too few complete is the price of [undoing a fix](bugs/restart-shuts-split-buffer.md). |
 | `UndatedLogTest.aLogFromBeforeTheUpgrade…` (run) | The error could come at the start or at the election. | It must come at the start, to which the check has moved. |
 | The sample of format 4 (run) | It lacked the new code for a name with several pins. | It has that. |
 

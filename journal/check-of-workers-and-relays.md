@@ -5,9 +5,9 @@ A model that wrote none of that code read it, and aimed these runs at it. They w
 | Script in `faults/` | Before the fixes | After |
 |---|---|---|
 | `workers_through_relays`, seed 1 and then 2 | Clean, in 30,025 puts | Clean, in 40,825 |
-| [`large_chunks_stop_restore`](large-chunks-stop-restore.md), both kinds | Failed | Clean. Groups failed once more, on a second limit for strings, until that was lifted too. |
-| [`name_like_a_workers_expires`](name-like-a-workers-expires.md) | Four doubles | Clean |
-| [`ticket_keeps_old_lease`](ticket-keeps-old-lease.md) | A good job failed | Clean |
+| [`large_chunks_stop_restore`](bugs/large-chunks-stop-restore.md), both kinds | Failed | Clean. Groups failed once more, on a second limit for strings, until that was lifted too. |
+| [`name_like_a_workers_expires`](bugs/name-like-a-workers-expires.md) | Four doubles | Clean |
+| [`ticket_keeps_old_lease`](bugs/ticket-keeps-old-lease.md) | A good job failed | Clean |
 | `large_item_breaks_relay` | None of three items came; all did with `--direct` | All came, over five relays |
 
 A relayed response was admitted to the leader's pool twice, and so counted against itself. The relaying server still breaks a tunnel when it has no room, and the client repeats.

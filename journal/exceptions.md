@@ -10,7 +10,7 @@ These are fixed, or in the README's known issues.
 |---|---|
 | Very many cells or chained buffers fit no heap. | Gone: [memory is reserved first](unreserved-memory.md). |
 | A crashed copy needs both others or a witness. | [Narrowed](two-copies-serve.md). The rest is `crash_while_third_away` and its neighbours, whose pages say why safety forbids serving. |
-| A port in doubt holds all its clients. | [Narrowed](doubt-blocks-other-clients.md) to the operations of the step. What is left is in `DoubtTest`. |
+| A port in doubt holds all its clients. | [Narrowed](bugs/doubt-blocks-other-clients.md) to the operations of the step. What is left is in `DoubtTest`. |
 | Backlogs have taken 30 s. | `failover_many_clients`. |
 | Others can use up a shard's memory. | One connector's hoard [no longer does](unreserved-memory.md). Very many together still can, since each is owed a little and a heap is finite. |
 

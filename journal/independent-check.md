@@ -424,7 +424,7 @@ The checker was changed twice more after a failed run, and both changes were mod
 ## The check of runs and ranges
 
 A model that had not written [runs of steps](runs-of-steps.md) read their code, and checked promises 1 to 3 and the rules for outcomes. Reading found one loss:
-[a run passed its chunk's end](run-passes-its-chunk.md). The real runs had three servers and 60 s of kills, pauses, cuts, moves and changes. The machine's load was 70 to 145, so no time was judged.
+[a run passed its chunk's end](bugs/run-passes-its-chunk.md). The real runs had three servers and 60 s of kills, pauses, cuts, moves and changes. The machine's load was 70 to 145, so no time was judged.
 
 | Run | Code | Result |
 |---|---|---|

@@ -52,7 +52,7 @@ A heap of 2 GiB held 252,251 open groups, and then held their writers back. A mi
 
 ## Rows on disk
 
-The same heap also [killed servers](growing-rows-kill-servers.md) when jobs gathered large errors. One mechanism serves both: the oldest rows' items move to the
+The same heap also [killed servers](bugs/growing-rows-kill-servers.md) when jobs gathered large errors. One mechanism serves both: the oldest rows' items move to the
 private queue, by an effect that carries no bytes, and that queue goes to disk like a backlog.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # Saved requests are ordered by a logical time
 
-**Problem.** A saved request's place was a time of day. [A shared clock](fast-clock-reorders-writers.md) hid one wrong clock while any server ran, but three scripts still reordered
+**Problem.** A saved request's place was a time of day. [A shared clock](bugs/fast-clock-reorders-writers.md) hid one wrong clock while any server ran, but three scripts still reordered
 writers: `fast_clock_reorders_writers --way all`, `fast_clock_spreads_in_cut_site` and `old_clock_error_reorders_writers`. The fix had caused two of them. After a full stop, no server can tell a wrong clock from a long outage.
 
 **Choice.** The order needs no length of the outage. `LogicalClock` starts after the part's latest stamp, runs on the monotonic clock, and jumps to any later time that a neighbour reports.

@@ -12,7 +12,7 @@ Each came from picking a winner by an order that nothing guarantees.
 | A mark only from the first leader after a start | Not built. Its mark may never commit, so its successors need a rule too, and the history that was given up may have no mark of its own. |
 | A mark in every term | Chosen. It is 8 more bytes in an entry that each leader logs anyway. |
 | A second entry that confirms the mark | Not built. It puts one more commit before a leader serves. |
-| Each copy saves the commit that it knows of | Chosen. It costs one fsync a term on each copy, and the same value keeps [a copy that is behind](ready-before-caught-up.md) from leading. |
+| Each copy saves the commit that it knows of | Chosen. It costs one fsync a term on each copy, and the same value keeps [a copy that is behind](bugs/ready-before-caught-up.md) from leading. |
 | A mark in every append | Not built. A leader shows its marks only until a follower has acknowledged, so a put pays one byte in each append. |
 
 **Wrong guesses.**

@@ -4,10 +4,10 @@
 
 | Fault | Page |
 |---|---|
-| A new leader of a writing half had no places while the reading half was out of reach. | [restart-shuts-split-buffer](restart-shuts-split-buffer.md) |
-| With a saved credit, it acknowledged puts after a rollback that were never delivered. | [restored-buffer-swallows-puts](restored-buffer-swallows-puts.md) |
-| A writing half fed a reading half that no longer existed: 50 of 50 puts were lost. | [running-writer-feeds-lost-half](running-writer-feeds-lost-half.md) |
-| Nothing noticed a rollback at a cut wire. | [restored-half-stalls-buffer](restored-half-stalls-buffer.md) |
+| A new leader of a writing half had no places while the reading half was out of reach. | [restart-shuts-split-buffer](bugs/restart-shuts-split-buffer.md) |
+| With a saved credit, it acknowledged puts after a rollback that were never delivered. | [restored-buffer-swallows-puts](bugs/restored-buffer-swallows-puts.md) |
+| A writing half fed a reading half that no longer existed: 50 of 50 puts were lost. | [running-writer-feeds-lost-half](bugs/running-writer-feeds-lost-half.md) |
+| Nothing noticed a rollback at a cut wire. | [restored-half-stalls-buffer](bugs/restored-half-stalls-buffer.md) |
 
 The earlier attempts chose between the first two. But those puts were lost only because halves that had once disagreed never agreed again.
 

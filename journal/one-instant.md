@@ -1,6 +1,6 @@
 # One instant for a step across a cut
 
-The lease described here has been replaced by [second looks](lossy-misses-earlier-take.md).
+The lease described here has been replaced by [second looks](bugs/lossy-misses-earlier-take.md).
 
 ## Problem
 

@@ -18,7 +18,7 @@ Unless it says otherwise, a figure is from a machine with a load of 50 to 150 on
 | 12 client threads in place of 8 on 32 cores (a quiet machine) | p99 77 ms | 69, for 0.9 µs a put |
 | `StepCounter` skips ranks below all its registers | 6% of the load | Not measured |
 
-On the quiet machine, with [runs](runs.md), a put cost 53 µs at 300,000 before, and 30 µs and 8.3 KB at 520,000 after. API threads went from 14.5 to 8.6, and the loop from 12 to 7.5.
+On the quiet machine, with [runs](runs-of-steps.md), a put cost 53 µs at 300,000 before, and 30 µs and 8.3 KB at 520,000 after. API threads went from 14.5 to 8.6, and the loop from 12 to 7.5.
 **Much of that is the higher rate, so neither was halved.**
 
 ## What was not

@@ -1,6 +1,6 @@
 # The Python client's rate
 
-Small items through the blocking Python client were the slowest of all clients and sizes, at half the rate of 0.2.0. The [guard against interrupts](interrupt-inside-python-call.md)
+Small items through the blocking Python client were the slowest of all clients and sizes, at half the rate of 0.2.0. The [guard against interrupts](bugs/interrupt-inside-python-call.md)
 gave each put and each acknowledgement an errand of its own, with its own check for room.
 
 Items of 100 B from one process through a `sync` to another, with one server, on four cores of a busy machine. Each row adds to those above, and is one run.

@@ -10,7 +10,7 @@ from `TCP_INFO`, `/proc/self/schedstat`, a 4 ms timer, each copy's record of whe
 | `fresh_request_is_superseded --fault all --servers 5`, `waiting_new_name_is_superseded`, `far_request_after_library_resume` | Fresh requests got 503. |
 | `lossy_passes_take_in_backlog` | A name's first take passed a flooded inbox twice, to learn its generation, and a `lossy` lost items meanwhile. |
 
-A held request and a new one have [the same bytes](network-holds-request.md), so no better clock would do.
+A held request and a new one have [the same bytes](bugs/network-holds-request.md), so no better clock would do.
 
 **Decision.** `resume` gives the generation, requests carry it, and the leader compares. One that differs may only read a kept outcome. It first waits for any round that holds
 its `seq`, since an earlier leader may have answered that operation. A forwarder whose earlier try may have acted answers 503, not 412. All these scripts pass.

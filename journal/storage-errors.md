@@ -38,7 +38,7 @@ This assumes that names and sizes are journalled, as on ext4 and XFS, so that a 
 - **Two marked copies follow the third.** Waiting for an operator would stop a shard whose third copy nearly always has everything. Two losses are outside the promise.
 - **A leader compares its parts with the catalog**, which shows a loss after `recover`, or after all copies went back to a time before a deploy.
 
-Damage to the very last batch looked like a torn write, and was dropped without a mark, until [a later fix](last-write-damaged.md).
+Damage to the very last batch looked like a torn write, and was dropped without a mark, until [a later fix](bugs/last-write-damaged.md).
 
 ## Tests
 

@@ -36,4 +36,4 @@ simulator runs it, with 1,506 vouchings in 3,000 seeds, but 20,000 seeds caught 
 
 ## What is left
 
-With three servers a crash of a machine still waits for the third, though [not one of a process](restart-while-site-is-cut.md). So does a crash in the first two seconds of a cut, and [a crash of both of the pair](crash-while-third-away.md).
+With three servers a crash of a machine still waits for the third, though [not one of a process](bugs/restart-while-site-is-cut.md). So does a crash in the first two seconds of a cut, and [a crash of both of the pair](bugs/crash-while-third-away.md).

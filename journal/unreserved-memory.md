@@ -70,4 +70,4 @@ So beside such shards, the largest deploy is smaller by what those clients hold.
 
 **Open.** That was not enough to be sure. No server died in three more runs, one of them with `--late`, but full collections left up to 242, 234 and 224 MB of the 256. What filled the heap then was not determined.
 So the soak of all loads is `manual` in `cases.txt`, and only its smaller mixes are `fixed`. Beside [what is not reserved](#the-loads-together), the shards can grow while a deploy has borrowed their room.
-`CommonsTest.aDeployIsNotChecked…MayStillFill` shows that, and is expected to fail. Without the loan, or with a smaller one, [a lone deploy](lone-deploy-waits-for-itself.md) within the stated limits is refused.
+`CommonsTest.aDeployIsNotChecked…MayStillFill` shows that, and is expected to fail. Without the loan, or with a smaller one, [a lone deploy](bugs/lone-deploy-waits-for-itself.md) within the stated limits is refused.

@@ -19,7 +19,7 @@ Erasing at the end of the stream would need no timer. But a worker that only rec
 So a name has 10 s, as a saved request has. That is no limit on how fast workers may come, since a full port erases the longest absent at once.
 
 An erased name leaves no tombstone. Its first stream pins a generation of its own, which ends with the name, so a session that comes back hears `FORGOTTEN` and opens a new name.
-It was to repeat its reports there, because a ticket counts once. That and the prefix [proved wrong](erased-worker-repeats-report.md).
+It was to repeat its reports there, because a ticket counts once. That and the prefix [proved wrong](bugs/erased-worker-repeats-report.md).
 
 ## How a worker knows its lease
 

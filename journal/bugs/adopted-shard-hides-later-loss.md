@@ -8,6 +8,6 @@ All 4 items that it held were gone, and `status` said Healthy. Without the adopt
 **First fix.** For a neighbour's evidence, a server honours only a word that was given since it started. Putting files back takes a restart.
 If it restarts before the neighbours have agreed, the shard stops again, which loses nothing.
 
-**Second fix.** That missed a third copy whose server never restarted. [Evidence now names its recovery](evidence-names-its-recovery.md).
+**Second fix.** That missed a third copy whose server never restarted. [Evidence now names its recovery](../evidence-names-its-recovery.md).
 
 **Tests.** `AdoptTest.anAdoptionAcceptsNoLaterRollback` and `faults/adopted_shard_hides_later_loss.py`.

@@ -1,6 +1,6 @@
 # A failure never reached the end of a long chain of `Async` stages
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the fix for shared handlers](joining-thread-runs-handler.md), which caused it (`faults/async_chain_never_fails.py`). No release had it.
 

@@ -16,4 +16,4 @@ model tester). They are now taken out when the part runs again. At first only th
 
 **Tests.** `DeployTest.aLossyThatAChangeBringsSparesTheTakeThatWaited` and `DurableWaitingTest.aPortThatSavesForItsSuccessor…`.
 
-**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](change-keeps-ports-open.md).
+**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](../change-keeps-ports-open.md).

@@ -24,4 +24,4 @@ That is a known issue, which `DurableWaitingTest.evenIfItsClientIsSlowToRepeatIt
 
 **Tests.** `DurableWaitingTest.aTakeThatAFrozenPartTurnedAwayHasTimeToComeBack`, `soHasAHighPut` and `andSoHasAWithdrawal`.
 
-**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](change-keeps-ports-open.md).
+**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](../change-keeps-ports-open.md).

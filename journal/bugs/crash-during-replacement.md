@@ -4,7 +4,7 @@
 
 **How it showed.** One copy's server was dead for good. While its replacement caught up, the leader crashed and restarted with its disk. It waited for the dead server until `recover`.
 
-**Cause.** The [promise](two-copies-serve.md) that stands in for the absent copy was off for the whole catch-up, in four ways:
+**Cause.** The [promise](../two-copies-serve.md) that stands in for the absent copy was off for the whole catch-up, in four ways:
 
 - The leader paired only with exactly two followers, and the newcomer was a third.
 - The newcomer's first reply revoked the leader's promise.

@@ -4,7 +4,7 @@
 
 ## One copy crashes twice: fixed
 
-**Cause.** A start used up the [promise](two-copies-serve.md) that let it pass the gate, even a start that was cut short. A new one came only 0.8 s after the next election.
+**Cause.** A start used up the [promise](../two-copies-serve.md) that let it pass the gate, even a start that was cut short. A new one came only 0.8 s after the next election.
 
 **Fix.** A copy that starts on a witnessed promise goes on keeping it. The gate's second pass names that promise, and the partner forgets any other. A promise also lasts through an election between the two.
 A revocation now has a nonce, since a confirmation from before the restart would otherwise free the copy from a promise that its holders had taken again.

@@ -15,4 +15,4 @@ A stage that does not fit beside those is refused after 10 s, with the limit. Be
 
 **Cost.** Beside full shards, 256 MB heaps take a chain of about 53,000 syncs, where 0.2.0 deployed one of 95,000. A repeat of a larger deploy is refused too while they are full.
 
-**Not counted.** Puts that wait unsaved at a leader, and items that arrive during a stage. See [what is still open](unreserved-memory.md#how-much-is-live-open).
+**Not counted.** Puts that wait unsaved at a leader, and items that arrive during a stage. See [what is still open](../unreserved-memory.md#how-much-is-live-open).

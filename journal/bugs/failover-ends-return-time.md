@@ -15,4 +15,4 @@ since it cannot know what its predecessor had collected and not saved. The chang
 
 **Not the cause** of `new_leader_passes_older_writers --fault change`, whose ports save no requests and so never collect.
 
-**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](change-keeps-ports-open.md).
+**Replaced in 0.4.0**, with its tests: [a change keeps its ports open](../change-keeps-ports-open.md).

@@ -5,7 +5,7 @@
 **How it showed.** A take waited for 0.12 s at a healthy leader, behind a `lossy`. The leader paused, and an item that was put 5 s later was lost.
 
 **Cause.** A request that arrived while a round relied on its absence was not saved until that round ended, which could take 3 s.
-That made "no step passes over a saved request" true by not saving it ([one-instant.md](one-instant.md)).
+That made "no step passes over a saved request" true by not saving it ([one-instant.md](../one-instant.md)).
 
 **Fix.** Every request is saved by the next commit, and ports keep no timer for it. The same steps fire as before. So a step that is under way can
 still miss such a take, which is now a saved one: see [lossy-misses-earlier-take.md](lossy-misses-earlier-take.md).

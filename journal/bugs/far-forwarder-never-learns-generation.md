@@ -9,6 +9,6 @@
 **Fix.** It keeps each generation that a leader names. That one had begun before any later request came.
 
 **What stays.** With 220 ms between sites, though not with 140 ms, the first such request through a server gets `unknown`, and its repeat the outcome.
-That breaks no promise, since `unknown` is [the answer](../docs/api.md#http) when there is no outcome 750 ms after the timeout.
+That breaks no promise, since `unknown` is [the answer](../../docs/api.md#http) when there is no outcome 750 ms after the timeout.
 
 **Test.** `ForwardingTest.aGenerationThatALeaderNamesServesTheNextRequest`.

@@ -28,4 +28,4 @@ Saving an upper bound of the shared time would end it, but would make right cloc
 
 The fix also caused two open bugs, [in a cut-off site](fast-clock-spreads-in-cut-site.md) and [after a clock is corrected](old-clock-error-reorders-writers.md).
 
-**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.
+**Ended in 0.4.0** by [logical time](../logical-time.md), which replaced the shared clock.

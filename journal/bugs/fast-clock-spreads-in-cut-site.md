@@ -14,4 +14,4 @@
 | Let most clocks overrule the oldest | It moves the time under running leaders, and fails when most clocks jump. |
 | Date the requests again when the time is corrected | It would reorder queues in the engine in mid-term, which is no small change. |
 
-**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.
+**Ended in 0.4.0** by [logical time](../logical-time.md), which replaced the shared clock.

@@ -1,6 +1,6 @@
 # Another future's Async stage ran a Java future's handler
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the relays for Java futures](joining-thread-runs-handler.md) (`faults/foreign_async_stage_runs_handler.py`). Release 0.2.0 has it too.
 

@@ -5,6 +5,6 @@
 **Cause.** Only the server's view named its cluster. The copy's dated term was the latest, so it was elected.
 
 **Fix.** Each copy stores the cluster's id. One with another id is set aside before its log is read. A foreign folder of an earlier release has no id, and is
-[caught as one that was put back](marks.md).
+[caught as one that was put back](../marks.md).
 
 **Tests.** The script, `AbandonedHistoryTest`, and the planted bug `start-foreign-copy`.

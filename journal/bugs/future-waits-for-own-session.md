@@ -1,6 +1,6 @@
 # A future's handler hung on its own session
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 - **Found by** an independent model tester of the clients: `faults/future_waits_for_own_session.py`. `saveDone().join()` in a handler of
   `takeAsync` never returned.

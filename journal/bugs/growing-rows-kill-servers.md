@@ -6,4 +6,4 @@
   its result might have to wait in its row for a reader. Twice lets a full `join` of three inputs take all its second items, if they are like the first.
 - **A second cause** showed once the first was gone: taking the failed job moved all 139 MB behind it to `out` in one record. They now go 4 MiB at a time.
 - **What that left.** Errors got in whatever their size, since shutting `result` would also shut out the values that free memory. Rows' items now
-  [go to disk](keyed-buffers.md#rows-on-disk), and results wait in their queue only while that lags. Leases do not run out meanwhile.
+  [go to disk](../keyed-buffers.md#rows-on-disk), and results wait in their queue only while that lags. Leases do not run out meanwhile.

@@ -1,6 +1,6 @@
 # A future's handler hung on `allOf`
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 - **Found by** an independent model tester who tried to break [the first fix](future-waits-for-own-session.md): `faults/handler_waits_for_all_of.py`.
 - **Cause.** `allOf` and `thenCompose` make futures that the library does not own, so it did not hear of the wait.

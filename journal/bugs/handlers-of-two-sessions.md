@@ -1,6 +1,6 @@
 # Java handlers of two sessions hung, or ran out of turn
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** the developer of [the fix for overlapping handlers](handlers-overlap.md), by reading. The developer of this fix found the last two cases.
 

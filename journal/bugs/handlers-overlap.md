@@ -1,6 +1,6 @@
 # A Java session's handlers ran at once
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester who tried to break [the fix for `allOf`](handler-waits-for-all-of.md), which had caused it (`faults/handlers_overlap.py`).
 

@@ -1,6 +1,6 @@
 # Java handlers hung on each other's stages
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the fix for two sessions' handlers](handlers-of-two-sessions.md), which caused the second.
 

@@ -5,7 +5,7 @@
 **How it showed.** Four servers, at sites a, b, c and a. Site c was cut off for 4 s. Then site a was lost and c came back. The copies at b and c had never
 restarted and reached each other, and no shard had a leader until a returned.
 
-**Cause.** While c was away, b's copy [promised](two-copies-serve.md) to deal only with its partner at a, and took the other server at a for its witness.
+**Cause.** While c was away, b's copy [promised](../two-copies-serve.md) to deal only with its partner at a, and took the other server at a for its witness.
 Only those two could free it, and one failure took both.
 
 **Fix.** `NearestWitnesses` offers no witness on the partner's machine or at its site, unless that place also has this copy or the third, in which case its loss

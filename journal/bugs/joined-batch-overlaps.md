@@ -1,6 +1,6 @@
 # A handler that joined a batch of its session's futures made their handlers run at once
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of the clients (`faults/joined_batch_overlaps.py`). With 0.2.0 the same program never ends.
 

@@ -1,6 +1,6 @@
 # A Java handler that joins a batch while it holds a lock hangs
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of [the fix for joined batches](joined-batch-overlaps.md). Release 0.2.0 hangs too. The code between the two did not, and lost items instead.
 

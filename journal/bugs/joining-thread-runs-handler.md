@@ -1,6 +1,6 @@
 # A thread that joined a Java future ran its handler, beside the next one
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of the clients (`faults/joining_thread_runs_handler.py`). Release 0.2.0 has it too.
 

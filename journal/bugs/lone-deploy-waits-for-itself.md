@@ -1,6 +1,6 @@
 # A lone deploy waited for its own memory
 
-**Found by** an independent model tester of the [memory fixes](unreserved-memory.md), which had caused it.
+**Found by** an independent model tester of the [memory fixes](../unreserved-memory.md), which had caused it.
 
 **How it showed.** On an idle cluster with 256 MB heaps, a chain of 80,000 syncs got 503 every time. One of 64,000 deployed, and its repeat did not.
 

@@ -1,6 +1,6 @@
 # `minimalCompletionStage` ended a Java session's search for waits
 
-This is about the ordered futures of 0.3.0, which [plain futures](plain-futures.md) have replaced.
+This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
 **Found by** an independent model tester of the clients (`faults/minimal_stage_ends_search.py`).
 

@@ -22,4 +22,4 @@ A part that has just arrived is counted twice until its move has settled, so a m
 
 ## What is left, and what was set aside
 
-A moving connector runs on. [What it gains](unreserved-memory.md) meanwhile is weighed at the target.
+A moving connector runs on. [What it gains](../unreserved-memory.md) meanwhile is weighed at the target.

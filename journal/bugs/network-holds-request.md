@@ -23,4 +23,4 @@ A name that is neither resumed nor erased is safe: a late copy gets the first ou
 
 **What a client can do.** Never use an erased name again, and close the connection of a request that it gives up.
 
-**Fixed in 0.4.0**, by the last of those ways. [Requests now carry their generation](requests-carry-generations.md).
+**Fixed in 0.4.0**, by the last of those ways. [Requests now carry their generation](../requests-carry-generations.md).

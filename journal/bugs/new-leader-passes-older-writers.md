@@ -27,4 +27,4 @@ writer waits there. The requests now come 300 ms later, and still have 10 ms. Th
 **Cost.** A region that spans shards makes its first step after two or three round trips, or more in a deep tree, 300 ms if a neighbour is down, and 700 ms at most, or [less after a slow election](introductions-delay-failover.md). The peer protocol has a new message.
 
 **Still open** (`--fault change`). A change ends the requests at ports that save none, and their repeats race. A part cannot wait for a repeat of which it knows nothing. It showed in 1 of 8 steps.
-In 0.4.0 that ended, since [a change passes on each client's first request](change-keeps-ports-open.md). That holds [only over HTTP](dead-client-outlives-change.md).
+In 0.4.0 that ended, since [a change passes on each client's first request](../change-keeps-ports-open.md). That holds [only over HTTP](dead-client-outlives-change.md).

@@ -17,4 +17,4 @@ A server cannot tell a corrected clock from a shorter outage, so either choice l
 
 **Left to try.** Save the shared time itself each second, and start no earlier than that. It would also end `fast_clock_reorders_writers --way all`, but every idle server would write to its disk without end.
 
-**Ended in 0.4.0** by [logical time](logical-time.md), which replaced the shared clock.
+**Ended in 0.4.0** by [logical time](../logical-time.md), which replaced the shared clock.

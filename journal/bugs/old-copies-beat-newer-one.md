@@ -20,4 +20,4 @@ The script still failed now and then, for three more reasons.
 
 **Tests.** `CensusTest`, `CatalogTest.theLaterViewWinsThoughItIsHeardSecondAndHasHeardOfTheFirst`, and for the wait the script.
 
-**Since 0.4.0** the old folders acknowledge nothing until the later servers answer or an operator adopts them, and these rules are gone. See [stop-and-ask.md](stop-and-ask.md).
+**Since 0.4.0** the old folders acknowledge nothing until the later servers answer or an operator adopts them, and these rules are gone. See [stop-and-ask.md](../stop-and-ask.md).

@@ -4,7 +4,7 @@
 
 **How it showed.** One of three servers stopped on SIGTERM. A second was killed 3 s later, and the first started again. Half of the time the shards waited for the dead server.
 
-**Cause.** A stopping copy leaves its [promise](two-copies-serve.md) with one other copy. If that one dies, nobody can say that the disk is current.
+**Cause.** A stopping copy leaves its [promise](../two-copies-serve.md) with one other copy. If that one dies, nobody can say that the disk is current.
 
 **Why it cannot tell both.** Suppose that x stops, and that either of p and q is then enough for its start. Take two histories:
 

@@ -21,4 +21,4 @@ so no server can turn it away. Its resume does end newer clients' sessions for g
 
 **Set aside.** Ordered generations, which need a counter that outlives every name, and a round trip before each resume to tell a late attempt from a new one.
 
-**Since 0.4.0**, [old libraries are refused](requests-carry-generations.md#old-libraries) where they can be told from later ones.
+**Since 0.4.0**, [old libraries are refused](../requests-carry-generations.md#old-libraries) where they can be told from later ones.

@@ -1,6 +1,6 @@
 # A failover shuts a split buffer that has places
 
-**Fixed in 0.4.0** by [the saved credit and its evidence](neighbours-as-evidence.md). Found by an independent model tester of restores. Release 0.2.0 has it too.
+**Fixed in 0.4.0** by [the saved credit and its evidence](../neighbours-as-evidence.md). Found by an independent model tester of restores. Release 0.2.0 has it too.
 
 **How it shows.** A buffer's reading end is on a shard that is out of reach. Puts go on completing, until the writing end's shard fails over or restarts.
 From then on all are refused, with three of six places free, until the other shard is back. That breaks promise 5: the step waits for a part that it does not need. No item is lost.

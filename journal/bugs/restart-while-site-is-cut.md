@@ -4,7 +4,7 @@
 
 **How it showed.** With site c cut off, the server at b was killed and started again. Its shards waited for c, since the only spare server was at a, with the partner. Any cluster of three servers did the same.
 
-**Cause.** A [promise](two-copies-serve.md) needs a witness that does not fail with the partner, and no server was one. The proofs that no design could serve took it that a crash leaves nothing but the disk.
+**Cause.** A [promise](../two-copies-serve.md) needs a witness that does not fail with the partner, and no server was one. The proofs that no design could serve took it that a crash leaves nothing but the disk.
 That is true of a machine. But most crashes are of a process, and then the machine's memory is still there, and no backup has it.
 
 **Fix.** When no other server is fit or answers, the witness is the copy's own machine: a file in `/dev/shm` (`OwnWitness`, `SharedMemory`). The protocol is the same. That witness is never out of reach

@@ -3,7 +3,7 @@
 **What was wrong.** A reader drained a backlog from disk, in a region that also had a transformer, a drain or rules. Its first answers were right. But some takes were
 logged as references past the end of a chunk, so their items were lost to any repeat. A repeat made the shard's engine fail. No release had this bug.
 
-**Cause.** A [run](runs-of-steps.md) refers to one chunk, and `stepsInTurn` ends it there. That method also lets clients take turns, which writers must not do beside a join.
+**Cause.** A [run](../runs-of-steps.md) refers to one chunk, and `stepsInTurn` ends it there. That method also lets clients take turns, which writers must not do beside a join.
 So `RunFinder` did not call it for any source in such a region. The two rules came in separate changes, and each had a test without the other.
 
 **Fix.** Each end of a run that fires at once is asked for `stepsInTurn`. The rule about joins only forbids a run of several writers.

@@ -1,6 +1,6 @@
 # A split buffer acknowledges puts after its reading half is gone altogether
 
-**Fixed in 0.4.0** by [a notice from the shard that lacks the part](neighbours-as-evidence.md). Found by an independent model tester of [the fix for halves that disagree](running-writer-feeds-restored-buffer.md). Release 0.2.0 has it too.
+**Fixed in 0.4.0** by [a notice from the shard that lacks the part](../neighbours-as-evidence.md). Found by an independent model tester of [the fix for halves that disagree](running-writer-feeds-restored-buffer.md). Release 0.2.0 has it too.
 
 **How it shows.** The reading half's shard is put back to before the deploy, or `recover` starts it empty. `status` names the connector, yet 50 of 50 later puts are acknowledged and never delivered.
 `undeploy --force` counts them.

@@ -11,6 +11,6 @@
 **Test.** `SplitBufferTest.norDoesOneThatRanOnWhileTheReadingHalfWasPutBack` fails without the fix.
 
 **Limit.** Until the halves have talked, the writing half cannot tell a restore from an outage. What it accepts meanwhile is lost with the restore, and `undeploy --force` counts it.
-That breaks no promise, since [none covers](../docs/promises.md#what-is-not-promised) a shard of which two copies lose data.
+That breaks no promise, since [none covers](../../docs/promises.md#what-is-not-promised) a shard of which two copies lose data.
 
-**Since 0.4.0** what it accepts meanwhile is [delivered after `recover`](neighbours-as-evidence.md).
+**Since 0.4.0** what it accepts meanwhile is [delivered after `recover`](../neighbours-as-evidence.md).

@@ -26,4 +26,4 @@ Such a change treats its items as the release that approved it would have, with 
 Successors for a change of 0.2.0 are found by today's matching, which is better at rings. If 0.2.0 had installed only some parts of a ring
 that spans shards, and had decided to restart it, the remaining parts may keep their tokens. The ring then has one too many.
 That is a known issue, which `TokensTest.aRingThatAnEarlierReleaseHasHalfRestartedEndsWithOneToken` shows. A fix needs 0.2.0's matching beside today's, or to ask
-the installed parts what they were given. Release 0.4.0 does the second: see `converting-old-data.md`.
+the installed parts what they were given. Release 0.4.0 does the second: see `../converting-old-data.md`.
