@@ -18,6 +18,8 @@ from typing import NamedTuple
 FOLDER = Path(__file__).parent
 LOGS = FOLDER.parent / "target/faults"
 SCRIPT = re.compile(r"^ *run\(", re.MULTILINE)
+SCRIPTS = [path for path in FOLDER.glob("*/*.py") if SCRIPT.search(path.read_text())]
+PATHS = {path.stem: path for path in SCRIPTS}
 CORES_EACH = 4
 CLEAN_UP_SECONDS = 30
 SECONDS = {"open": 100, "fixed": 600}
@@ -41,9 +43,10 @@ def read_rows(name: str) -> list[list[str]]:
 
 def read_cases() -> list[Case]:
     cases = [Case(row[0], row[1], row[2:]) for row in read_rows("cases.txt")]
-    scripts = {path.stem for path in FOLDER.glob("*.py") if SCRIPT.search(path.read_text())}
-    if strays := scripts ^ {case.script for case in cases}:
-        sys.exit(f"error: cases.txt and the scripts disagree on {', '.join(sorted(strays))}")
+    if twins := [path.stem for path in SCRIPTS if path != PATHS[path.stem]]:
+        sys.exit(f"error: two folders have a script named {', '.join(twins)}")
+    if strays := PATHS.keys() ^ {case.script for case in cases}:
+        sys.exit(f"error: cases.txt and faults/*/*.py disagree on {', '.join(sorted(strays))}")
     return cases
 
 
@@ -56,7 +59,7 @@ def read_guards(cases: list[Case]) -> list[Case]:
 
 def exit_code(case: Case, cores: list[int], log: Path) -> int | None:
     """None if the script ran out of time. It is then asked to stop its servers, and killed if it does not."""
-    command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, str(FOLDER / f"{case.script}.py")]
+    command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, str(PATHS[case.script])]
     with log.open("w") as output:
         child = subprocess.Popen(
             command + case.arguments,

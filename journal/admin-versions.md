@@ -36,7 +36,7 @@ the version only if each earlier try was refused. A server never renews one.
 A change takes one more commit, which saves its answer, and one call less between servers. A command's change to an existing subject takes one more
 round trip. The catalog keeps one short row for each name that was ever changed. Puts and takes are not touched.
 
-`faults/undeploy_leak.py` allows 2,000 bytes for each undeployed name. It gave 1,827 on 0.3.0, and 1,812 and 1,891 with the new row. Rows now share their empty parts, to win that back.
+`faults/isolation/undeploy_leak.py` allows 2,000 bytes for each undeployed name. It gave 1,827 on 0.3.0, and 1,812 and 1,891 with the new row. Rows now share their empty parts, to win that back.
 
 A later run gave 3,571. The new row was suspected, but histograms of all three servers showed 2,831 on the catalog's leader and about 1,500 on the others, and 2,883 and 1,770 on 0.3.0.
 The leader kept each row twice, in `CatalogWriter` and in `CatalogMachine`, and `Footprint` cached a map for each. Without those it is 1,566 and about 1,270.

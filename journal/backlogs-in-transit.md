@@ -39,7 +39,7 @@ They moved about 10 MiB/s. Three causes were found by reading, and mended togeth
 | A shard's chunks were fetched, hashed and synced one after the other. | Six at once. |
 | The command ran only the quick compiler, which does not use the processor's instructions for SHA-256. | Both compilers. |
 
-`faults/backlog_is_backed_up.py` then gave 48 MiB/s for a backup of 300 MB and 39 for its restore, with the command's start. Three cold servers and the
+`faults/saved/backlog_is_backed_up.py` then gave 48 MiB/s for a backup of 300 MB and 39 for its restore, with the command's start. Three cold servers and the
 command shared four busy cores with a build. With `--megabytes 2000` and no build, they gave 72 and 54. Chunks still travel as base64 in JSON.
 
 ## Purge, `--keep` and `--drop`
@@ -50,11 +50,11 @@ catalog. So a purge is a change to the same connector that drops one buffer. Its
 The flags made only the advice in `Pasts` needless. Every other rule either refuses what would be wrong, or accepts what must stay accepted without a flag.
 
 At first the flags never reached the saved definition, so a purge dropped nothing. The rules' tests passed, since they build definitions themselves.
-`faults/backlog_is_dropped.py` found it, and `PurgeTest` now goes through the command.
+`faults/operations/backlog_is_dropped.py` found it, and `PurgeTest` now goes through the command.
 
 ## Undeployed names
 
-Each counted as 2.5 KB for good, so short jobs blocked deploys in the end (`faults/gone_names_block_deploys.py`).
+Each counted as 2.5 KB for good, so short jobs blocked deploys in the end (`faults/isolation/gone_names_block_deploys.py`).
 
 | Matter | Rejected | Chosen |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Blaming the item at fault
 
 **The problem.** An expression that read several items set the longest-waiting one aside when it failed. Five puts with a misspelt field
-thus moved all five berths of a pool to `dead-letter` (`faults/refused_put_sets_good_items_aside.py`). A bad `variable` likewise condemned every
+thus moved all five berths of a pool to `dead-letter` (`faults/faithful/refused_put_sets_good_items_aside.py`). A bad `variable` likewise condemned every
 buffered item that met it.
 
 | Option | Verdict |

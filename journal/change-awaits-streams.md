@@ -1,7 +1,7 @@
 # A change waits for the streams that it redirects
 
 **Problem.** A stream ends when its old port closes, and its client sends nothing until the new port has opened. That raced with the first step. A `lossy` passed 2 of 334 takes that a library had been
-given two commits before (`faults/lossy_passes_redirected_take.py`), and at ports that save nothing a younger put went first (`faults/change_reorders_streams.py`).
+given two commits before (`faults/delayed_or_refused/lossy_passes_redirected_take.py`), and at ports that save nothing a younger put went first (`faults/progress/change_reorders_streams.py`).
 
 | Option | Verdict |
 |---|---|

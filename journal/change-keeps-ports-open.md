@@ -26,6 +26,6 @@ is whole already. `Effect.Returns` is read and ignored.
 the second cannot be addressed, and the change goes on without it.
 
 A history has no receipt of a save, so `verify` still holds a `lossy` to a take from 2 s after it was sent, which covers a failover. The simulator knows each save and allows nothing.
-`faults/lossy_under_changes.py` has no faults and allows 300 ms: 0 violations in 1,217 operations and 12 changes. Release 0.3.0 passes it too, by waiting: on the same busy cores its `deploy` commands took a median of 6.5 s, against 3.9 s.
+`faults/delayed_or_refused/lossy_under_changes.py` has no faults and allows 300 ms: 0 violations in 1,217 operations and 12 changes. Release 0.3.0 passes it too, by waiting: on the same busy cores its `deploy` commands took a median of 6.5 s, against 3.9 s.
 
-**Tests.** `ChangeTest`, the simulator's redeploys, and `faults/failover_in_change_keeps_takes.py`, in which 0.3.0 loses the item past 8 of 8 takes. The planted bugs are `close-ports-for-change`, `refuse-while-paused`, `never-park` and `lose-places-in-change`.
+**Tests.** `ChangeTest`, the simulator's redeploys, and `faults/delayed_or_refused/failover_in_change_keeps_takes.py`, in which 0.3.0 loses the item past 8 of 8 takes. The planted bugs are `close-ports-for-change`, `refuse-while-paused`, `never-park` and `lose-places-in-change`.

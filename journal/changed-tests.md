@@ -10,7 +10,7 @@ The verdicts come from reading, unless a run is named. Changes of signatures and
 | `LogTest`, a flipped bit before the last batch | No. | It ran only without the outline, which a real folder has. | It runs both ways, and passes. |
 | `GroupTest`, a follower that loses sight of its leader | Yes: a cut link is now bypassed. | No test cut one real link and then checked the term. | `norDoesOneWhoseLinkFromTheLeaderIsCut` does, and passes. |
 | `InheritanceTest`, gathering items | No, the check moved to `Room`. | The exact boundary of what fits. | `RoomTest.whatJustFitsIsLetIn` has it, and passes. |
-| `faults/doubt_blocks_other_clients.py` | Yes: relaying hid its bug. | The new one asked the cut-off server for the leader, and so had no verdict on either release. | It asks the port's own server. It fails on 0.2.0 and passes now. |
+| `faults/progress/doubt_blocks_other_clients.py` | Yes: relaying hid its bug. | The new one asked the cut-off server for the leader, and so had no verdict on either release. | It asks the port's own server. It fails on 0.2.0 and passes now. |
 | The audit's load for the balancer (04d8025) | No. | Doubling it hid [a bug](bugs/balancer-overrates-local-servers.md). | 12,000 again. |
 | The audit's wait in a cut (04d8025) | In part: a put must wait behind a stuck take. | It excused a server that was back, and no longer asked for a step before the heal. | Both are checked again, with tests. A server that is only cut off must also answer in time. |
 

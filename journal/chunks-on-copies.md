@@ -34,7 +34,7 @@ A chunk that every other copy lacks too does not count for those, or one lost fi
 ## Measured
 
 Three servers with 256 MB heaps and the client shared four cores of a busy machine. Items are 10 KB, in one buffer.
-The command is `faults/backlog_outlives_kills.py --megabytes 10000`, the first time with `--wipe`.
+The command is `faults/saved/backlog_outlives_kills.py --megabytes 10000`, the first time with `--wipe`.
 
 | | No backlog | 10 GB, in 9,520 chunks |
 |---|---|---|

@@ -36,7 +36,7 @@ same plan again would have needed no effect, but room for a second copy of all i
 
 **Copied folders.** At first only a shard's files showed that a folder of an earlier release was a copy, so each shard needed `recover` and the cluster kept its id.
 Now the whole folder counts as a copy if its view and all its votes were born after they were last written. The view alone would also accuse a folder that
-was moved long ago and has run since. The broken seal is saved before the view is rewritten. `faults/old_folders_are_adopted.py` checks it.
+was moved long ago and has run since. The broken seal is saved before the view is rewritten. `faults/upgrades/old_folders_are_adopted.py` checks it.
 
 `second_upgrade_revives_first` seemed to stall on an overloaded machine. On one core with three busy loops, the servers took 17 s of its 40 s to listen, and four
 `recover` calls in turn took the rest. Each step was still advancing at the limit. One `adopt` now replaces the four.

@@ -3,7 +3,7 @@
 ## The problem
 
 A `fifo` may now outgrow any disk, and a full disk stops its copies, and with them the takes that would free it. Logs also never shrank:
-`faults/disk_after_burst.py` found 383 MB on a server that held no item.
+`faults/operations/disk_after_burst.py` found 383 MB on a server that held no item.
 
 ## What was chosen
 

@@ -1,7 +1,7 @@
 # Erased names are kept for good
 
 **Problem.** A put without a generation has the same bytes as a new name's first. Once its erased name's tombstone had been dropped, a late copy fired again
-(`faults/held_put_outlives_tombstone.py --names 70000 --others forget`). Raising the tombstones from 1,024 to 65,536 had only moved that, and had
+(`faults/exactly_once/held_put_outlives_tombstone.py --names 70000 --others forget`). Raising the tombstones from 1,024 to 65,536 had only moved that, and had
 made three scripts with 1,100 to 4,500 names stop testing it.
 
 Finite memory must err one way. It now errs by refusing a new name, whose client is told to `resume`.

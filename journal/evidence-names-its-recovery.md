@@ -26,4 +26,4 @@ The rejected options were reasoned about, and not built.
 **Left.** A neighbour speaks only through its leader, since a lone copy cannot tell which of its records committed. A stopped catalog passes on no view until it is recovered.
 If a leader dies during its check, its successor serves for the round trip that the evidence takes.
 
-**Tests.** `SplitBufferTest`, `RollbackEvidenceTest` and `faults/rolled_back_shard_answers.py`.
+**Tests.** `SplitBufferTest`, `RollbackEvidenceTest` and `faults/no_silent_loss/rolled_back_shard_answers.py`.

@@ -428,7 +428,7 @@ A model that had not written [runs of steps](runs-of-steps.md) read their code, 
 
 | Run | Code | Result |
 |---|---|---|
-| `faults/runs_under_faults.py`, while its backlog's readers only lagged | 3395971f, without and with the fix | Both clean, so it **missed the bug**. They now stay away for half the time. |
+| `faults/all_or_nothing/runs_under_faults.py`, while its backlog's readers only lagged | 3395971f, without and with the fix | Both clean, so it **missed the bug**. They now stay away for half the time. |
 | The same as it is now, seed 1 | 3395971f | **230 wrong items**, and an engine that kept failing |
 | Seeds 1 and 3 | e364674f and 60941f2a | Clean: 451,669 operations and 1,119,764 repeats |
 | Seed 2, begun on 0.3.0, which is killed under load | e364674f | Clean: 222,501 operations. Three earlier tries had no verdict: two races in the script, and a deploy that got no answer from 0.3.0. |

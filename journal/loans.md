@@ -121,7 +121,7 @@ The near step has a head start until the far site is heard. After the first 5 s 
 | 4, 10, 12 ms, one client | 211, 119, 106 | 155, 154, 154 |
 
 So patience costs nothing where sites are about equally far, and two thirds of all steps where one step is much nearer.
-On real servers, `faults/ring_gives_equal_turns.py` now gives 0.97 with one client and with eight, and 0.79 with eight at 4, 10 and 12 ms. With `--patience 0` and one client it gives 0.20, and 0.54 at those nearer sites.
+On real servers, `faults/progress/ring_gives_equal_turns.py` now gives 0.97 with one client and with eight, and 0.79 with eight at 4, 10 and 12 ms. With `--patience 0` and one client it gives 0.20, and 0.54 at those nearer sites.
 
 ## Speed
 

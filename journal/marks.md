@@ -1,7 +1,7 @@
 # Marks tell histories apart
 
 **Problem.** Raft takes equal terms and indexes for equal entries. Copies that are put back use both again. Release 0.3.0 made the first term after a start the date, so that the later
-history won, and added three rules to the gate for when the date was wrong or missing. Four known losses were left, and `faults/foreign_copy_replaces_shard.py` showed a fifth.
+history won, and added three rules to the gate for when the date was wrong or missing. Four known losses were left, and `faults/no_silent_loss/foreign_copy_replaces_shard.py` showed a fifth.
 Each came from picking a winner by an order that nothing guarantees.
 
 **Design.** [The architecture](../docs/architecture.md#histories) has the rules. The options that were not built were judged by reasoning, and have no numbers.

@@ -23,7 +23,7 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 
 ## Runs
 
-`faults/one_address_serves_all.py`: 320 clients and 500 puts a second, through a proxy in Python, on four cores of a busy machine. Each row is one run. None had a violation or a demotion.
+`faults/progress/one_address_serves_all.py`: 320 clients and 500 puts a second, through a proxy in Python, on four cores of a busy machine. Each row is one run. None had a violation or a demotion.
 
 | Way in | Advertised addresses | A leader is | p50 | Longest wait |
 |---|---|---|---|---|

@@ -13,4 +13,4 @@ Two files cannot be replaced at one instant, so a server takes a pair only once 
 
 The authority's certificate expires with the first servers' ones, so renewing only those would have gained nothing after ten years. `--renew-authority` signs it again with the same key.
 
-**Tests.** `CertificateWatchTest`, `TransportTest` and `faults/certificates_are_renewed.py`.
+**Tests.** `CertificateWatchTest`, `TransportTest` and `faults/security/certificates_are_renewed.py`.

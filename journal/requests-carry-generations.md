@@ -60,5 +60,5 @@ The first plan refused every `resume` without a generation. But a hand-written c
 So those are refused when they reconnect to a resumed name without a generation. Those of 0.2.0 set `reconnects`, and are refused as they resume.
 Their other openings are byte for byte those of 0.3.0, and stay in [the limits](../docs/api.md#late-requests). `protocol` tells later releases apart.
 
-**Checks.** `faults/replayed_requests_act.py` replays about 10,000 stale requests, streams and admin changes through kills, pauses and moves. Its `--control` replays
+**Checks.** `faults/exactly_once/replayed_requests_act.py` replays about 10,000 stale requests, streams and admin changes through kills, pauses and moves. Its `--control` replays
 current ones, and fails. `spec/sessions.pml` fails without each rule. `GenerationsTest` covers lost tombstones.

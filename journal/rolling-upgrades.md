@@ -13,13 +13,13 @@ Whatever lets a later release roll over this one has to be in this one.
 | A range of levels in the hello | Only the required and the newest are named. A release that drops an old level can see its peer's newest, and hang up by itself. |
 | The folder's level inside its saved view | Not built. A damaged view is learned again, which would let an earlier release onto later logs. It is in a file's name instead. |
 | Skipping unknown fields in frames between engines | Not built. A sieve or a fragment with a field left out gives wrong answers, so those wait for the level. |
-| A test level inside the server, behind a flag | Not built. `faults/next_release.py` compiles edited sources, so the server that is rolled over is the one that ships. |
+| A test level inside the server, behind a flag | Not built. `faults/harness/next_release.py` compiles edited sources, so the server that is rolled over is the one that ships. |
 
 Reading the code showed that a relay decoded each hello and encoded it again, and so would have dropped a later release's fields. It now passes them on.
 
 ## Waits
 
-`faults/rolling_upgrade.py` restarts servers 14 times, 8 of them by a kill, at 1,000 puts a second. Three servers and `bench` shared four cores, at low priority.
+`faults/upgrades/rolling_upgrade.py` restarts servers 14 times, 8 of them by a kill, at 1,000 puts a second. Three servers and `bench` shared four cores, at low priority.
 
 | Machine's load, on 32 cores | Longest wait | Refused, unknown, violations |
 |---|---|---|

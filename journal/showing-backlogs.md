@@ -2,7 +2,7 @@
 
 **Problem.** With one subscriber down, 0.3.0 stopped taking puts after 17 s, while `status` said Healthy and `top` 8% full. With a billion places, a share of the places says even less.
 
-**Choice.** One record, with a buffer's items, bytes, age, trend and limit, which every view lists alike. `faults/absent_reader_goes_unseen.py` plays that story and compares the views with the truth.
+**Choice.** One record, with a buffer's items, bytes, age, trend and limit, which every view lists alike. `faults/operations/absent_reader_goes_unseen.py` plays that story and compares the views with the truth.
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|

@@ -22,7 +22,7 @@ The failure detector takes any byte as health, and the balancer relieves only lo
 
 ## False demotions
 
-`faults/even_overload_demotes_nobody.py` puts three servers, four busy processes and 20,000 puts a second on two cores. A scratch build logged each spell of suspicion. One of 2.5 s demoted then, and none did.
+`faults/progress/even_overload_demotes_nobody.py` puts three servers, four busy processes and 20,000 puts a second on two cores. A scratch build logged each spell of suspicion. One of 2.5 s demoted then, and none did.
 
 | A delay is compared with | Load lasted | Spells | Longest |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # A timeout is refused only on a verdict
 
 **Problem.** Within one fragment, two windows stood in for facts. A request that had timed out waited 100 ms for a slow search, and was then refused while its partners waited
-(`faults/timeout_ends_long_search.py`). One behind an earlier request of its client stayed on offer for 300 ms, and met later partners (`faults/queued_timeout_meets_later_partner.py`).
+(`faults/progress/timeout_ends_long_search.py`). One behind an earlier request of its client stayed on offer for 300 ms, and met later partners (`faults/faithful/queued_timeout_meets_later_partner.py`).
 Reading the code showed two more wrong refusals. Of several puts that timed out together, only the first was tried against the filters. And a reader whose kept outcomes were on their way to disk was refused beside a waiting item.
 
 **The rule.** A refusal needs a verdict on that very request.

@@ -1,6 +1,6 @@
 # Memory that nobody had reserved
 
-**Found by** a model's review of the code, and by `faults/memory_soak.py`, which was written to show them. It runs three servers with 256 MB heaps.
+**Found by** a model's review of the code, and by `faults/isolation/memory_soak.py`, which was written to show them. It runs three servers with 256 MB heaps.
 
 | Load | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -28,7 +28,7 @@ A change that shortens the lease to under a third can therefore cost a running j
 
 ## Numbers
 
-`faults/killed_workers_leave_nothing.py`: 100,000 Java workers, 5,000 to a process, each finished one job and was killed with a second. All 200,000 jobs left once.
+`faults/isolation/killed_workers_leave_nothing.py`: 100,000 Java workers, 5,000 to a process, each finished one job and was killed with a second. All 200,000 jobs left once.
 The fullest server's `queues` pool rose to 58 MB, most of it the rows of leased jobs, and ended at 77 KB with no names.
 
 ## What remains

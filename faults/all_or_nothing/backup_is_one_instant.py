@@ -7,8 +7,8 @@ With --fault, a server fails at about the moment of each cut. The backup must st
 import random
 import time
 
-from backup_load import Load
-from cluster import Cluster, Verdict, background, options, run
+from harness.backup_load import Load
+from harness.cluster import Cluster, Verdict, background, options, run
 
 OPTIONS = options(servers=3, backups=3, fault=("none", "kill", "pause", "cut"))
 

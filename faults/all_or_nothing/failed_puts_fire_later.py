@@ -6,8 +6,8 @@ four fail. It is opened again, as the docs ask, and puts one other value. Only t
 With `--port low` it puts to the low input, whose requests are not saved.
 """
 
-import services
-from cluster import Cluster, Verdict, options, require, run
+from harness import services
+from harness.cluster import Cluster, Verdict, options, require, run
 
 WRITER = """
 import sys, tidelock

@@ -9,8 +9,8 @@ that is left. With `--control` the server is killed after the refusal.
 
 import time
 
-from cluster import Verdict, background, options, require, run, say, until
-from sites import Sites
+from harness.cluster import Verdict, background, options, require, run, say, until
+from harness.sites import Sites
 
 FORM = "(in, out, other, rest) {{ fifo<9>(in, x) {0}(x, out) {1}(other, rest) }}"
 

@@ -8,9 +8,9 @@ import json
 import time
 from pathlib import Path
 
-from cluster import Cluster, Json, Verdict, finish, require, run
+from harness.cluster import Cluster, Json, Verdict, finish, require, run
 
-WIDE = Path(__file__).resolve().parent.parent / "examples/wide"
+WIDE = Path(__file__).resolve().parents[2] / "examples/wide"
 
 
 def workload() -> str:

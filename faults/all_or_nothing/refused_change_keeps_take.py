@@ -9,7 +9,7 @@ queue, and holds the take's connection, is killed. The next item must go to the 
 
 import time
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 FORM = "(in, out, other, rest) {{ fifo<9>(in, x) {0}(x, out) {1}(other, rest) }}"
 

@@ -2,9 +2,9 @@
 """A restore that a fault strikes midway serves nothing, and takes no deploy. It finishes by itself if a server
 fails, and can be run again or abandoned if the command or all servers do. What it restored outlasts a power cut."""
 
-import backlogs
-from backup_load import complete
-from cluster import QUEUE, Cluster, Verdict, finish, options, require, run, until
+from harness import backlogs
+from harness.backup_load import complete
+from harness.cluster import QUEUE, Cluster, Verdict, finish, options, require, run, until
 
 OPTIONS = options(fault=("command", "abandon", "server", "all"), items=15_000, size=2000, servers=3, heap="1g")
 ITEMS = range(OPTIONS.items)

@@ -18,9 +18,9 @@ from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import cluster as library
-from cluster import Cluster, Json, Verdict, background, now, options, require, run, say, until
-from port_stream import Stream, connect, field, fields, puts, takes
+from harness import cluster as library
+from harness.cluster import Cluster, Json, Verdict, background, now, options, require, run, say, until
+from harness.port_stream import Stream, connect, field, fields, puts, takes
 
 GONE, CONFLICT = 6, 7
 OWN, OTHER, NO_JSON, RECALL = range(4)  # What a request has as its value.

@@ -4,8 +4,8 @@
 A writer sends a file's lines one after another, with `last = last.thenComposeAsync(... putAsync ...)`. The tenth is not
 JSON, so the last future must fail. With `--control` the stages are from `thenCompose`."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import execute
 
 SERVICE = """
     PortWriter writer = Tidelock.connect().writer("q/in");

@@ -4,8 +4,8 @@
 A Java program cancels openings at about the moment when they are answered, and opens each again under the same
 throwaway name. Both puts of each second session must complete. With `--control` it draws a new name."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import execute
 
 SERVICE = """
     var cluster = Tidelock.connect();

@@ -4,8 +4,8 @@
 `--puts 10` leaves the trigger out.
 """
 
-from cluster import Cluster, Verdict, options, run
-from port_stream import Stream, connect, field, puts
+from harness.cluster import Cluster, Verdict, options, run
+from harness.port_stream import Stream, connect, field, puts
 
 
 def case() -> Verdict:

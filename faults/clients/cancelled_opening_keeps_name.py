@@ -5,8 +5,8 @@ A Java program cancels 100 openings, and closes those that were too quick. With 
 
 import time
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import execute
 
 SERVICE = """
     var cluster = Tidelock.connect();

@@ -6,9 +6,9 @@ With `--answers`, every put must also have been told by then."""
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
-from port_stream import Stream, connect, puts
-from services import command, hear, start, tell
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.port_stream import Stream, connect, puts
+from harness.services import command, hear, start, tell
 
 PROGRAMS = {
     "python": """

@@ -6,8 +6,8 @@ gives its item to the next caller, or is too late and leaves the future with it.
 so that the documented ledger, which skips a `seq` at or below its last, has all of them. With `--control` the cancel
 comes before the items do."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.services import execute
 
 PROGRAMS = {
     "java": """

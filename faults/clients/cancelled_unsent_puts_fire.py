@@ -4,8 +4,8 @@ cancels them. None may happen once the servers are back. With `--control` the qu
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
-from services import LANGUAGES, command, hear, start, tell
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.services import LANGUAGES, command, hear, start, tell
 
 PROGRAMS = {
     "java": """

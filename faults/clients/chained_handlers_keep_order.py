@@ -8,8 +8,8 @@ attached to each take alone, and is expected to skip items."""
 
 import time
 
-from cluster import QUEUE, Cluster, Verdict, finish, options, run, say
-from services import command, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, finish, options, run, say
+from harness.services import command, hear, start
 
 ITEMS = 400
 SERVICE = """

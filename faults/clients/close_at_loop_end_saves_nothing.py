@@ -6,8 +6,8 @@ sigterm` a signal handler calls `sys.exit`. Either way `asyncio.run` cancels the
 connection. The name's next reader must get none of the five again. With `--end cancel`, `main` cancels the worker.
 """
 
-import services
-from cluster import Cluster, Verdict, options, require, run, say
+from harness import services
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 SERVICE = """
 import asyncio, os, signal, sys, time, tidelock.aio

@@ -6,8 +6,8 @@ In Python and TypeScript it also gives up openings of throwaways."""
 
 import re
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import LANGUAGES, execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import LANGUAGES, execute
 
 SERVICES = {
     "java": """

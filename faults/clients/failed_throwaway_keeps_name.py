@@ -6,8 +6,8 @@ With --control the bad value is the last, so the session goes on. With --jobs 66
 
 import re
 
-from cluster import Cluster, Verdict, options, run
-from services import LANGUAGES, execute
+from harness.cluster import Cluster, Verdict, options, run
+from harness.services import LANGUAGES, execute
 
 SERVICES = {
     "java": """

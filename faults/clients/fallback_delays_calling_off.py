@@ -5,8 +5,8 @@ The server is down. Each of eight services gives up `readerAsync` by `orTimeout`
 on a new connection. The server returns. Each reader must get its item. With `--control` the same fallback is attached
 with `exceptionallyAsync`."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
-from services import command, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.services import command, hear, start
 
 SERVICES = 8
 SERVICE = """

@@ -3,8 +3,8 @@
 the later future, or waits for a future of its own or a latch that the later one's handler ends. `--deny` runs it on
 a JVM that denies `sun.misc.Unsafe`."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import command, finish_or_none, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import command, finish_or_none, hear, start
 
 SERVICE = """
     PortReader reader = Tidelock.connect().reader("q/out", "customs");

@@ -5,8 +5,8 @@ The first take's handler waits for `allOf` of the second and third takes. The se
 the items, joins the first handler's stage. No wait is circular. With `--control` the first handler joins the two
 takes directly."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import command, finish_or_none, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import command, finish_or_none, hear, start
 
 SERVICE = """
     var reader = Tidelock.connect().reader("q/out", "r");

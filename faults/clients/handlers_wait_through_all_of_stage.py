@@ -7,8 +7,8 @@ With `--late` the writer's handler begins before the reader's."""
 
 import time
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import command, finish_or_none, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import command, finish_or_none, hear, start
 
 SERVICE = """
     var cluster = Tidelock.connect();

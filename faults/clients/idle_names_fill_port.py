@@ -4,8 +4,8 @@
 A Java program opens and closes 66,000 named sessions, and settles nothing. A new client must then be served.
 With `--control` the sessions are throwaways. With `--reader` they are readers."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.services import execute
 
 SERVICE = """
     var cluster = Tidelock.connect();

@@ -6,8 +6,8 @@ alarm, in TypeScript by a race), and opens them again. The server returns. Each 
 item. `--form future` gives up by `orTimeout` in Java. With `--fault pause` the server stands still instead.
 With `--control` the first opening is left out."""
 
-from cluster import QUEUE, Cluster, Verdict, finish, options, run, say
-from services import LANGUAGES, command, hear, start
+from harness.cluster import QUEUE, Cluster, Verdict, finish, options, run, say
+from harness.services import LANGUAGES, command, hear, start
 
 JAVA = """
     Tidelock cluster = Tidelock.connect(ClusterOptions.fromEnvironment().withConnectTimeout(Duration.ofSeconds(60)));

@@ -4,8 +4,8 @@
 A handler holds the service's lock, asks for three more items, and joins their futures. Each also has a short handler
 that takes the same lock. All must end. With `--control` those take another lock."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import execute
 
 SERVICE = """
     Tidelock cluster = Tidelock.connect();

@@ -6,8 +6,8 @@ With --control the jobs do not ask. With --jobs 66000 (Java) the port fills, and
 
 import re
 
-from cluster import QUEUE, Cluster, Verdict, options, run
-from services import LANGUAGES, execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.services import LANGUAGES, execute
 
 SERVICES = {
     "java": """

@@ -4,8 +4,8 @@
 A service gives its callers each put as a read-only stage, with `minimalCompletionStage`. A handler then waits for
 `allOf` of two such puts of its own session. It must end. With `--control` the callers get a `copy` instead."""
 
-from cluster import Cluster, Verdict, options, run, say
-from services import command, finish_or_none, hear, start
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.services import command, finish_or_none, hear, start
 
 SERVICE = """
     Tidelock cluster = Tidelock.connect();

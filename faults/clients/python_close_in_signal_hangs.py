@@ -10,8 +10,8 @@ thread that closes.
 import signal
 import time
 
-import services
-from cluster import Cluster, Verdict, options, require, run
+from harness import services
+from harness.cluster import Cluster, Verdict, options, require, run
 
 READER = """
 import signal, sys, threading, tidelock

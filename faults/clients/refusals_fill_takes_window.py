@@ -6,8 +6,8 @@ those fill the window while an item waits to be written. All 20 must come. With 
 
 import time
 
-from cluster import QUEUE, Cluster, Verdict, finish, options, run, say
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, finish, options, run, say
+from harness.services import execute
 
 SERVICE = """
     try (Tidelock cluster = Tidelock.connect()) {

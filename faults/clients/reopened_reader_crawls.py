@@ -2,8 +2,8 @@
 """A named reader iterates, and closes with its last item unacknowledged. The next session of that name must
 get that item, and then at once the one that waits in the queue. With `--control` the first session acknowledges all."""
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
-from services import LANGUAGES, execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.services import LANGUAGES, execute
 
 FIRST = """
 import sys, threading, tidelock

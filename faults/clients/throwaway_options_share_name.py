@@ -8,8 +8,8 @@ A program makes `SessionOptions.throwaway().withWindow(16)` once, and opens its 
   retry    One reader at a time. Its opening is cancelled, and tried again. The second must keep the item it took.
 With --control the options are made anew for each opening."""
 
-from cluster import QUEUE, Cluster, Verdict, options, require, run
-from services import execute
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run
+from harness.services import execute
 
 SERVICE = """
     SessionOptions once = SessionOptions.throwaway().withWindow(16);

@@ -9,7 +9,7 @@ in either connector. With `--control` the old connector has those lossies alread
 
 import time
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 READERS = "abc"
 LOSSY = "lossy(in, a) lossy(in, b) lossy(in, c)"

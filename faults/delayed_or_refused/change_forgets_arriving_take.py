@@ -16,8 +16,8 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Verdict, background, now, options, require, run, say, until
-from sites import Sites
+from harness.cluster import Cluster, Verdict, background, now, options, require, run, say, until
+from harness.sites import Sites
 
 OPTIONS = options(side=("lossy", "priority", "closed"), rtt=100, megabytes=40, gap=1.0, trials=4, control=False)
 BODY = """(in, a, b, c, high, low, out, jobs, done) {{ lossy(in, a) lossy(in, b) lossy(in, c)

@@ -7,7 +7,7 @@ import socket
 import time
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 
 def case() -> Verdict:

@@ -8,8 +8,8 @@ through a change, so that it cannot follow the redirect, and is then killed. Wit
 import signal
 import time
 
-import services
-from cluster import Cluster, Verdict, options, require, run, until
+from harness import services
+from harness.cluster import Cluster, Verdict, options, require, run, until
 
 BODY = "(in, out, left, right) { fifo<10>(in, out) sync(left, right) }"
 SERVICE = """

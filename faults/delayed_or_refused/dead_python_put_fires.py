@@ -9,8 +9,8 @@ not get an item in place of a living reader. The controls are `--death kill` and
 import signal
 import time
 
-import services
-from cluster import Cluster, Verdict, finish, options, require, run
+from harness import services
+from harness.cluster import Cluster, Verdict, finish, options, require, run
 
 SERVICES = {
     "asyncio": """

@@ -9,8 +9,8 @@ must find that its take got the item. With `--control` no server is stopped.
 import time
 from ast import literal_eval
 
-from cluster import Verdict, background, now, options, require, run, say, until
-from sites import Sites
+from harness.cluster import Verdict, background, now, options, require, run, say, until
+from harness.sites import Sites
 
 READERS = 8
 BODY = f"(in, out[1..{READERS}], jobs, done) {{ fifo<1000>(jobs, done) for i = 1..{READERS} lossy(in, out[i]) }}"

@@ -10,9 +10,9 @@ import json
 import signal
 import time
 
-import services
-from cluster import Verdict, background, now, options, require, run
-from sites import Sites
+from harness import services
+from harness.cluster import Verdict, background, now, options, require, run
+from harness.sites import Sites
 
 RTT_MS = 100
 READERS = [f"out{number}" for number in range(8)]

@@ -12,9 +12,9 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
-from cluster import Cluster, Verdict, now, options, require, run, say
-from port_stream import Stream, connect, takes
-from sites import Client, pins
+from harness.cluster import Cluster, Verdict, now, options, require, run, say
+from harness.port_stream import Stream, connect, takes
+from harness.sites import Client, pins
 
 STREAMS: list[Stream] = []
 

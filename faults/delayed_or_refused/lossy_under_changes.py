@@ -9,8 +9,8 @@ import json
 import random
 import time
 
-from cluster import Json, Verdict, background, now, options, run, say
-from sites import Sites
+from harness.cluster import Json, Verdict, background, now, options, run, say
+from harness.sites import Sites
 
 READERS = "x", "y", "z"
 BODY = "(in, x, y, z) { lossy(in, x) lossy(in, y) lossy(in, z) }"

@@ -10,9 +10,9 @@ import time
 from ast import literal_eval
 from functools import partial
 
-from cluster import Verdict, background, options, require, run, say, until
-from services import command, hear, start, tell
-from sites import Sites
+from harness.cluster import Verdict, background, options, require, run, say, until
+from harness.services import command, hear, start, tell
+from harness.sites import Sites
 
 READERS = 12
 BODY = f"(in, out[1..{READERS}], jobs, done) {{ fifo<1000>(jobs, done) for i = 1..{READERS} lossy(in, out[i]) }}"

@@ -5,8 +5,8 @@ or hang while others take over, and the servers are killed. Run it under `pg_vir
 import signal
 import subprocess
 
-import services
-from cluster import QUEUE, Cluster, Verdict, options, require, run, until
+from harness import services
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run, until
 
 FAULTS = "bridges", "kill", "hang", "bridges", "all", "hang", "bridges"
 

@@ -5,7 +5,7 @@ the heap, and their fifo is split over two sites and too short for them all."""
 import json
 import time
 
-from cluster import Cluster, Json, Verdict, background, options, require, run, until
+from harness.cluster import Cluster, Json, Verdict, background, options, require, run, until
 
 BODY = '(in, out) { fifo<ROOM>(in, x) filter<"TEST">(x, y) fifo<LAST>(y, out) }'
 RULES = '[{nodes: "in", site: a}, {nodes: "*", site: b}]'

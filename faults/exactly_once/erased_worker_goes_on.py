@@ -4,8 +4,8 @@ again it works on, under new names."""
 
 import signal
 
-import services
-from cluster import Cluster, Verdict, options, require, run, until
+from harness import services
+from harness.cluster import Cluster, Verdict, options, require, run, until
 
 BODY = '(in, work, result, out, failed) { jobs<"", "1h", 1, 10>(in, work, result, out, failed) }'
 WORKERS = {

@@ -4,9 +4,9 @@ after its names have been erased and their leader killed. A copy of `result` sho
 
 import asyncio
 
-import services
-from cluster import Verdict, options, require, run, until
-from one_address_serves_all import Hidden
+from harness import services
+from harness.cluster import Verdict, options, require, run, until
+from harness.hidden_servers import Hidden
 
 BODY = """(in, work, result, out, failed, copy) {
   jobs<"", "1h", 1, 10>(in, work, result, out, failed) fifo<10>(result, copy)

@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 
 def case() -> Verdict:

@@ -3,8 +3,8 @@
 The sites are 140 ms apart. With --control, the client does not call `resume` first.
 """
 
-from cluster import QUEUE, Verdict, now, options, run, say
-from sites import Sites
+from harness.cluster import QUEUE, Verdict, now, options, run, say
+from harness.sites import Sites
 
 TRIES = 10
 

@@ -6,9 +6,9 @@ HTTP through b's server. With `--control` it first waits for a round trip."""
 
 import time
 
-from cluster import Verdict, options, run, say
-from services import command, hear, start, tell
-from sites import Sites
+from harness.cluster import Verdict, options, run, say
+from harness.services import command, hear, start, tell
+from harness.sites import Sites
 
 SERVICE = """
 import itertools, sys, tidelock

@@ -5,8 +5,8 @@ Site b is `--rtt` ms from the two others. A client resumes at the leader, and at
 
 import time
 
-from cluster import Verdict, options, run, say
-from sites import Sites
+from harness.cluster import Verdict, options, run, say
+from harness.sites import Sites
 
 
 def case() -> Verdict:

@@ -10,8 +10,8 @@ import signal
 import time
 from contextlib import nullcontext
 
-from cluster import Verdict, background, now, options, run, say
-from slow_links import SlowLinks
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.slow_links import SlowLinks
 
 
 def case() -> Verdict:

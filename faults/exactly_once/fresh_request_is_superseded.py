@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from subprocess import DEVNULL
 
-from cluster import QUEUE, Cluster, Verdict, background, options, require, run, say, until
+from harness.cluster import QUEUE, Cluster, Verdict, background, options, require, run, say, until
 
 
 def case() -> Verdict:

@@ -5,8 +5,8 @@ A follower is paused with a put in its socket. The client repeats the put at the
 `--names` other clients resume at the port, and the leader has a `--fault`. When the follower wakes, the put must not
 fire again. With `--control` no other client comes."""
 
-from cluster import Cluster, Verdict, options, run
-from crowded_port import PORT, CrowdedPort
+from harness.cluster import Cluster, Verdict, options, run
+from harness.crowded_port import PORT, CrowdedPort
 
 
 def case() -> Verdict:

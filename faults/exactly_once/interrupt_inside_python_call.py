@@ -8,8 +8,8 @@ opens its name again if a session gives it nothing or crawls. Its ledger must ha
 
 import json
 
-from cluster import Cluster, Verdict, options, run, say
-from services import execute
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.services import execute
 
 SERVICE = """
 import json, random, signal, sys, time, tidelock

@@ -9,7 +9,7 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Verdict, background, options, run, say
+from harness.cluster import Cluster, Verdict, background, options, run, say
 
 ARGS = options(control=False, close=False, trials=3)
 

@@ -5,7 +5,7 @@ fires twice, also after `forget`."""
 import time
 import uuid
 
-from cluster import QUEUE, Cluster, Verdict, options, run
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
 
 
 def case() -> Verdict:

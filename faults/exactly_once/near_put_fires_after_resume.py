@@ -12,8 +12,8 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Verdict, options, run, say
-from sites import Sites
+from harness.cluster import Verdict, options, run, say
+from harness.sites import Sites
 
 
 def case() -> Verdict:

@@ -9,7 +9,7 @@ import json
 import socket
 from urllib.parse import urlsplit
 
-from cluster import QUEUE, Cluster, Verdict, options, run
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
 
 
 def case() -> Verdict:

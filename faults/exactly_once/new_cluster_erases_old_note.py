@@ -5,9 +5,9 @@ another cluster, which is new and names itself.
 
 RELEASE, in the environment, is the folder of a built 0.2.0. With `--control` the other cluster is left out."""
 
-import cluster
-from cluster import QUEUE, Cluster, Verdict, options, run
-from stopped_takes import take_through_upgrade
+from harness import cluster
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
+from harness.stopped_takes import take_through_upgrade
 
 
 def take_at_staging() -> None:

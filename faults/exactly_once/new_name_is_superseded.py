@@ -6,8 +6,8 @@ connector is moved. When the follower wakes, the put must fire. With `--control`
 
 import time
 
-from cluster import Cluster, Verdict, options, run
-from crowded_port import CrowdedPort
+from harness.cluster import Cluster, Verdict, options, run
+from harness.crowded_port import CrowdedPort
 
 
 def case() -> Verdict:

@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from cluster import QUEUE, Cluster, Verdict, finish, options, require, run, say, until
+from harness.cluster import QUEUE, Cluster, Verdict, finish, options, require, run, say, until
 
 ITEMS = 5
 

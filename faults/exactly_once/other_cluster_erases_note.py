@@ -7,9 +7,9 @@ written once. `--control` leaves the run against the second cluster out."""
 
 import json
 
-import cluster
-from cluster import QUEUE, Cluster, Verdict, options, require, run
-from stopped_takes import interrupt_in_outage
+from harness import cluster
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run
+from harness.stopped_takes import interrupt_in_outage
 
 
 def case() -> Verdict:

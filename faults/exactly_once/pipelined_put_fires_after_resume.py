@@ -11,7 +11,7 @@ import socket
 import time
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Verdict, now, options, require, run, say
+from harness.cluster import Cluster, Verdict, now, options, require, run, say
 
 
 def case() -> Verdict:

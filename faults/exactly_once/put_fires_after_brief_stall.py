@@ -8,8 +8,8 @@ import os
 import signal
 import time
 
-from cluster import Cluster, Verdict, options, run
-from open_requests import Sent, connect
+from harness.cluster import Cluster, Verdict, options, run
+from harness.open_requests import Sent, connect
 
 
 def case() -> Verdict:

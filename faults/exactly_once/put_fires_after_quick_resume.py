@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from cluster import Cluster, Verdict, now, options, require, run, say
+from harness.cluster import Cluster, Verdict, now, options, require, run, say
 
 
 def case() -> Verdict:

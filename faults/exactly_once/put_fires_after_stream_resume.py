@@ -9,10 +9,10 @@ import signal
 import time
 from queue import SimpleQueue
 
-import port_stream
-from cluster import Cluster, Verdict, options, run
-from open_requests import Sent, connect
-from port_stream import field, fields
+from harness import port_stream
+from harness.cluster import Cluster, Verdict, options, run
+from harness.open_requests import Sent, connect
+from harness.port_stream import field, fields
 
 
 def case() -> Verdict:

@@ -6,8 +6,8 @@ import json
 import random
 from collections.abc import Iterable
 
-import services
-from cluster import Cluster, Json, Verdict, options, require, run, until
+from harness import services
+from harness.cluster import Cluster, Json, Verdict, options, require, run, until
 
 KINDS = "berth", "crane", "truck"
 POOL = 12

@@ -6,8 +6,8 @@ port is killed, and the name is opened again to put one more "tick". As many mus
 With `--session plain` the writer is an ordinary named one.
 """
 
-import services
-from cluster import Cluster, Verdict, options, run, say
+from harness import services
+from harness.cluster import Cluster, Verdict, options, run, say
 
 WRITER = """
 import os, signal, sys, threading, time, tidelock

@@ -10,7 +10,7 @@ import json
 import shlex
 import time
 
-from cluster import Cluster, Verdict, finish, options, require, run, say
+from harness.cluster import Cluster, Verdict, finish, options, require, run, say
 
 
 def case() -> Verdict:

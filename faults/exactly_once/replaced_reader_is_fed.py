@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 
-from cluster import QUEUE, Cluster, Verdict, background, now, options, require, run, say, spawn, until
+from harness.cluster import QUEUE, Cluster, Verdict, background, now, options, require, run, say, spawn, until
 
 ARGS = options(light=False, no_feeds=False, trials=3, backlog=10)
 LATE = 20

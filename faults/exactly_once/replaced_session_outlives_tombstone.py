@@ -10,8 +10,8 @@ import signal
 import time
 from functools import partial
 
-from cluster import Cluster, Verdict, background, options, require, run, say
-from services import LANGUAGES, command, finish_or_none, hear, start
+from harness.cluster import Cluster, Verdict, background, options, require, run, say
+from harness.services import LANGUAGES, command, finish_or_none, hear, start
 
 SERVICES = {
     "java": """

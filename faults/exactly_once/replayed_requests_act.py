@@ -19,10 +19,10 @@ from typing import Any
 
 import grpc  # type: ignore[import]
 
-import port_stream
-from cluster import Answer, Cluster, Json, Verdict, background, now, options, require, run, say
-from open_requests import Sent
-from port_stream import field, fields, varint
+from harness import port_stream
+from harness.cluster import Answer, Cluster, Json, Verdict, background, now, options, require, run, say
+from harness.open_requests import Sent
+from harness.port_stream import field, fields, varint
 
 ARGS = options(control=False, faults=6, clients=3, seed=1)
 QUEUE = "(in, out) { fifo<100000>(in, out) }"

@@ -10,8 +10,8 @@ import signal
 import time
 from functools import partial
 
-from cluster import Cluster, Verdict, options, run, say
-from open_requests import Sent, connect
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.open_requests import Sent, connect
 
 
 def case() -> Verdict:

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from cluster import Cluster, Verdict, background, options, require, run, say
+from harness.cluster import Cluster, Verdict, background, options, require, run, say
 
 QUEUE = "(in, out) { fifo<100000>(in, out) }"
 

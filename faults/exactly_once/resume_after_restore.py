@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After `restore` or `adopt`, an HTTP client's old generation is refused, and the one that `resume` gives works."""
 
-from backups import adopt_copies
-from cluster import QUEUE, Cluster, Verdict, options, run
+from harness.backups import adopt_copies
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
 
 NAME = {"port": "q/in", "client": "writer"}
 

@@ -7,7 +7,7 @@ as those of plain names do.
 
 import time
 
-from cluster import Cluster, Verdict, background, options, run, say
+from harness.cluster import Cluster, Verdict, background, options, run, say
 
 
 def case() -> Verdict:

@@ -6,8 +6,8 @@ same connector. Each writer's next put must get an error that says so, and no li
 
 import shutil
 
-from cluster import QUEUE, Cluster, Verdict, run, say
-from services import command, hear, start, tell
+from harness.cluster import QUEUE, Cluster, Verdict, run, say
+from harness.services import command, hear, start, tell
 
 SERVICES = {
     "java": """

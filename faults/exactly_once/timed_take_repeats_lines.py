@@ -12,7 +12,7 @@ import signal
 import threading
 import time
 
-from cluster import Cluster, Verdict, finish, options, require, run, say
+from harness.cluster import Cluster, Verdict, finish, options, require, run, say
 
 COUNTER = "numbers(out!) { #RBA $n = 1; {out} out = $n, $n' = $n + 1 }"
 

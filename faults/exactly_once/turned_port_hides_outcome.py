@@ -5,7 +5,7 @@ A put at `in` is acknowledged and its item taken. A change makes `in` a take por
 `--control` removes the port instead.
 """
 
-from cluster import QUEUE, Cluster, Verdict, options, run
+from harness.cluster import QUEUE, Cluster, Verdict, options, run
 
 
 def case() -> Verdict:

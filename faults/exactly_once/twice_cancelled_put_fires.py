@@ -7,8 +7,8 @@ With `--control` the first stream sends no copy."""
 
 import time
 
-from cluster import Cluster, Verdict, options, require, run, say
-from port_stream import Stream, connect, field, puts, takes
+from harness.cluster import Cluster, Verdict, options, require, run, say
+from harness.port_stream import Stream, connect, field, puts, takes
 
 
 def case() -> Verdict:

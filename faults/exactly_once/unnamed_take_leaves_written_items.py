@@ -9,7 +9,7 @@ import json
 import os
 import time
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
 
 
 def case() -> Verdict:

@@ -7,8 +7,8 @@ name."""
 import json
 import shlex
 
-from cluster import Cluster, Verdict, options, require, run
-from stopped_takes import interrupt_in_outage
+from harness.cluster import Cluster, Verdict, options, require, run
+from harness.stopped_takes import interrupt_in_outage
 
 
 def case() -> Verdict:

@@ -10,8 +10,8 @@ import signal
 import time
 from functools import partial
 
-from cluster import QUEUE, Cluster, Verdict, background, options, run
-from open_requests import Sent
+from harness.cluster import QUEUE, Cluster, Verdict, background, options, run
+from harness.open_requests import Sent
 
 THREADS = 50
 

@@ -14,9 +14,9 @@ from functools import partial
 from itertools import pairwise
 from operator import itemgetter
 
-import services
-from cluster import Json, Verdict, background, options, require, run, say, until
-from one_address_serves_all import Hidden
+from harness import services
+from harness.cluster import Json, Verdict, background, options, require, run, say, until
+from harness.hidden_servers import Hidden
 
 BODY = """(a, b, left, right, both, late, in, work, result, out) {
   delay<"8s", ROOM>(a, b)

@@ -5,7 +5,7 @@ A queue admits an item for a credit, and each item that leaves becomes a credit 
 credits, and the window is then changed to five. With --credits 3 the change only enlarges the queue.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 PARTS = "import reo.fifofull;"
 

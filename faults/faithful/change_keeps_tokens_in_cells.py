@@ -5,7 +5,7 @@ Its permits are three `syncfifo1full` in a row, of which the change makes two pl
 connector is deployed with no old one before it.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 PARTS = "import reo.syncfifo1;\nimport reo.syncfifo1full;"
 

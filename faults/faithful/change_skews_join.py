@@ -12,7 +12,7 @@ A queue holds 1 and 2 when it is changed. The change may be refused. Then 3 and 
 
 from collections.abc import Sequence
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 IMPORTS = "import reo.binop;\nimport reo.fifofull;\nimport reo.xrouter;\n"
 QUEUE = "sync(in, x) fifo<10>(x, y)"

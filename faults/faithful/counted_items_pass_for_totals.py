@@ -10,7 +10,7 @@ Ordinary items pass a component that also keeps a count. The change may be refus
 `--control` leaves out the count or the credit's return, or has the factor in a transformer behind the component.
 """
 
-from cluster import Answer, Cluster, Verdict, options, require, run, say
+from harness.cluster import Answer, Cluster, Verdict, options, require, run, say
 
 IMPORTS = "import reo.binop;\nimport reo.fifofull;\n"
 MASK = """transformer<"{'id': value.id, 'card': 'masked'}">"""

@@ -6,7 +6,7 @@ by a filter before one queue, and by a filter behind the other. It may be refuse
 itself. `--control` makes the change while nothing is held.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 IMPORTS = "import reo.binop;\n"
 FORM = '(in, out) {{ {0}(in, x) fifo<9>(x, y) sync(in, p) fifo<9>(p, q) {0}(q, t) binop<"[a, b]">(y, t, out) }}'

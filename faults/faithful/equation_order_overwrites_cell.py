@@ -3,7 +3,7 @@
 none keeps its content". So `b = $m', b = $n'` changes neither cell, whichever equation comes first. The cells start as
 1 and 2, and a second port shows them after a take at `b`. With `--control` the rule is `b = $m, b = $n`."""
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 
 def case() -> Verdict:

@@ -6,7 +6,7 @@ transformer beside the way in, so that such a put is refused. The next gives the
 Either may be refused. `--way once` makes both edits in one change. `--control` leaves the second edit out.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 QUEUE = "sync(in, x) fifo<9>(x, y) sync(y, out)"
 TONNES = 'transformer<"value.tonnes">'

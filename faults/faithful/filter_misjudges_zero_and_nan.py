@@ -5,7 +5,7 @@ language.md: ints and doubles "compare across types". Negating 0.0 gives a zero,
 is neither above 1 nor below it. With `--bound double` the bounds are written 0.0 and 1.0.
 """
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 # The condition, an item, and whether it passes.
 CASES = (

@@ -7,7 +7,7 @@ and adds a port for the whole list. It may be refused. `--control` makes the cha
 
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 BODY = ('(in, out{1}) {{ transformer<"[{0}]">(in, x) readwrite<"a + b">(y, x)'
         ' transformer<"value.map(each, each.id)">(y, out) {2} }}')

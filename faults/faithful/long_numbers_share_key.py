@@ -2,7 +2,7 @@
 """Two integers that differ, such as unsigned 64-bit ids or the numbers of two SIM cards, are not one key of a `join`.
 Each finds its own partner, also if the item has the other number too."""
 
-from cluster import Cluster, Verdict, run
+from harness.cluster import Cluster, Verdict, run
 
 NUMBERS = 2**53, 2**63 - 2, 2**63 + 1, 89014103211118510720, -(2**63) - 2, -(2**63) - 1
 

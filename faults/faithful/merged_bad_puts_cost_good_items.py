@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Bad puts that suit none of a buffer's items cost it none (docs/semantics.md), however they reach the expression."""
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 BOOKING = 'fifo<3>(free, b) binop<"a + b">(a, b, out)'
 ONE = f"(in1, free, out) {{ sync(in1, a) {BOOKING} }}"

@@ -5,7 +5,7 @@ A transformer for a second reader fails on the item, which stops the step for bo
 behind the queue to before it, and may be refused. `--control` makes no change.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 BODY = '(in, out, {1}) {{ sync(in, x) fifo<9>(x, y) sync(y, out) transformer<"value.tonnes">({0}, {1}) }}'
 

@@ -10,7 +10,7 @@ change moves that fork behind the queue, which holds 2 and 3. It may be refused.
 
 from itertools import count
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 IMPORTS = "import reo.binop;\nimport reo.fifofull;\n"
 ROW = '(in, out) {{ sync(in, x) fifo<9>(x, y) transformer<"value">(y, u) {} }}'

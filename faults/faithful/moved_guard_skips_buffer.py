@@ -10,7 +10,7 @@ moves the guard before it. The change may be refused. The shapes:
 `--control` leaves out the other guard or the loop, or puts the factor into a transformer before the cell.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 IMPORTS = "import reo.xrouter;\nimport reo.syncfifo1;\n"
 CELL = "cell(a?, b!) {{\n#RBA\n{{a, ~b}} $m' = a * {}\n{{~a, b}} $m != null, b = $m, $m' = null\n}}"

@@ -5,7 +5,7 @@ A filter and a syncdrain form a guard that passes only positive items. It is beh
 change moves it before that cell. The change may be refused. `--holder` picks the cell, and `--control` a fifo1.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 BODY = '(in, out) {{ sync(in, x) {0}(x, y) sync(y, out) filter<"value > 0">({1}, g) syncdrain({1}, g) }}'
 

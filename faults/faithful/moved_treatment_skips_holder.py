@@ -12,7 +12,7 @@ collision: the guard is a filter that makes a second writer, and moves before a 
 schema:    a transformer whose result nobody reads fails on bad items, and moves before a fifo.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 HOLD = "hold(a?, b!) {{ #RBA\n {{a}} $m = null, $m' = {0}\n {{b}} $m != null, b = {1}, $m' = null\n}}"
 GUARD = 'filter<"value > 0">({0}, {0}g) syncdrain({0}, {0}g)'

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One step brings items of two keys to a `join` that has one place left. It must not then hold over k groups."""
 
-from cluster import Cluster, Verdict, run
+from harness.cluster import Cluster, Verdict, run
 
 BODY = """(in, out, late) {
   transformer<"value[0]">(in, x[1]) transformer<"value[1]">(in, x[2]) join<"value", "1h", 3>(x[1..2], out, late)

@@ -6,7 +6,7 @@ With --control there is no earlier put.
 
 import time
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 ROUNDS = 10
 ARGS = options(control=False)

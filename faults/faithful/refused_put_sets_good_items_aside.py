@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Puts with a misspelt field join items from a pool. They are refused, and the pool is as before."""
 
-from cluster import Cluster, Verdict, run
+from harness.cluster import Cluster, Verdict, run
 
 TEXT = """import reo.binop; import reo.fifo;
 book(free, request, booked) {

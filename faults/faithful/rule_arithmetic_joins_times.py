@@ -5,7 +5,7 @@
 deploy that refuses such a rule is right too. With `--form transformer` the same expressions are in a transformer.
 """
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 CASES = (
     ('timestamp(a) + duration("1h")', "2027-01-07T10:00:00Z", "2027-01-07T11:00:00Z"),

@@ -6,7 +6,7 @@ plain tap behind the first tenant's buffer. Both must be accepted. With `--contr
 `--order tap` makes the same two changes in the other order.
 """
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 FIRST = 'filter<"value.bin == 1">(in, x) fifo<9>(x, y) sync(y, one)'
 

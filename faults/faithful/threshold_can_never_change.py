@@ -6,7 +6,7 @@ The 5 is changed to 3. No rule empties the cell, so the script follows the docum
 puts another value in the cell's place. `--control` reports the reading in place of the rise.
 """
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 PART = """rise<enough:string>(a?, b!) {{
 #RBA

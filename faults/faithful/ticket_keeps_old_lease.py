@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A change shortens a lease while a job waits. A worker that starts afterwards renews it in time."""
 
-import services
-from cluster import Cluster, Verdict, options, run
+from harness import services
+from harness.cluster import Cluster, Verdict, options, run
 
 BODY = '(in, work, result, out) { jobs<"", "LEASE", 1, 10>(in, work, result, ok, bad) sync(ok, out) sync(bad, out) }'
 WORKER = """import tidelock, time

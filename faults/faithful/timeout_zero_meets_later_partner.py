@@ -7,8 +7,8 @@ There is no fault. With `--control` no far writer waits.
 
 import time
 
-from cluster import Verdict, background, now, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.sites import Client, Sites, pins
 
 
 def case() -> Verdict:

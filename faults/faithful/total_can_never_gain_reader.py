@@ -5,7 +5,7 @@ A `readwrite` keeps a running total behind a filter. One change edits the filter
 change only adds a reader. A `readwrite` never empties, so a refusal is for ever. `--control` leaves out the first edit.
 """
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 BODY = '(in, out{1}) {{ filter<"value > {0}">(in, x) readwrite<"a + b">(y, x) sync(y, out) {2} }}'
 PARTS = "import reo.readwrite;"

@@ -5,7 +5,7 @@ A buffer with items has a filter behind it. One change adds the same filter befo
 one behind it. Either may be refused. With --changes 1 the second is left out.
 """
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 FILTER = 'filter<"value > 0">'
 BODIES = [

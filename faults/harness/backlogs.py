@@ -3,7 +3,7 @@
 import hashlib
 import json
 
-from cluster import Cluster
+from harness.cluster import Cluster
 
 QUEUE = "(in, out) { fifo<1000000>(in, out) }"
 BROADCAST = "(in, out, copy) { fifo<1000000>(in, out) fifo<1000000>(in, copy) }"

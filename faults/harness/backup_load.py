@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from cluster import Answer, Cluster, Json, background, require
+from harness.cluster import Answer, Cluster, Json, background, require
 
 _FAN = "(in, out1, out2) { sync(in, x) sync(in, y) fifo<100000>(x, out1) fifo<100000>(y, out2) }"
 _STILL = '(set, get, in, out) { variable(set, get) fifo<9>(in, m) filter<"value.n > 0">(m, k) fifo<9>(k, out) }'

@@ -14,8 +14,8 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import QUEUE, Answer, Cluster, background, now, require, say, until
-from servers_by_hand import ByHand
+from harness.cluster import QUEUE, Answer, Cluster, background, now, require, say, until
+from harness.servers_by_hand import ByHand
 
 SEEDS = [0, 1, 2]
 LATER = [3, 4, 5]

@@ -5,8 +5,8 @@ import signal
 import time
 from functools import partial
 
-from cluster import QUEUE, Cluster, Verdict, background, say
-from open_requests import Sent
+from harness.cluster import QUEUE, Cluster, Verdict, background, say
+from harness.open_requests import Sent
 
 PORT = "queue/in"
 THREADS = 50

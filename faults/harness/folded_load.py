@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from cluster import Answer, Cluster, Json, now, say
+from harness.cluster import Answer, Cluster, Json, now, say
 
 IMPORTS = "".join(f"import reo.{e};\n" for e in "sync fifo filter transformer lossy prioritymerger xrouter".split())
 CHECK = 'filter<"value.k < 3">'

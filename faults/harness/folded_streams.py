@@ -10,9 +10,9 @@ from contextlib import suppress
 from typing import Any
 
 import grpc  # type: ignore[import]
-from cluster import Json
-from folded_load import Client, item
-from port_stream import connect, field, fields, puts, takes
+from harness.cluster import Json
+from harness.folded_load import Client, item
+from harness.port_stream import connect, field, fields, puts, takes
 
 
 def parts(message: bytes, number: int) -> list[Any]:

@@ -18,8 +18,8 @@ from statistics import median
 from typing import Any, NamedTuple, Self
 from unittest.mock import patch
 
-from cluster import Verdict, background, now, require, say, until
-from servers_by_hand import ByHand
+from harness.cluster import Verdict, background, now, require, say, until
+from harness.servers_by_hand import ByHand
 
 SICK = 1
 WARM_UP, CALM, FAULT, AFTER = 25, 10, 40, 15

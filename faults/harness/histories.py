@@ -4,8 +4,8 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, now, require, say
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, now, require, say
 
 ITEMS = [1, 2, 3, 7, 8, 9]
 

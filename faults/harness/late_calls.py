@@ -3,8 +3,8 @@
 import json
 import uuid
 
-from cluster import QUEUE, Cluster, Json
-from port_stream import field
+from harness.cluster import QUEUE, Cluster, Json
+from harness.port_stream import field
 
 UNDEPLOY = {"name": "queue", "force": True}
 

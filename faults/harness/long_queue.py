@@ -7,7 +7,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from cluster import Cluster, Json, finish, require, until
+from harness.cluster import Cluster, Json, finish, require, until
 
 ITEM_BYTES = 10_000
 

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Self
 
-from cluster import now, require
-from servers_by_hand import ByHand
-from slow_links import SlowLinks
+from harness.cluster import now, require
+from harness.servers_by_hand import ByHand
+from harness.slow_links import SlowLinks
 
 
 def carry(

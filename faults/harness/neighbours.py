@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import Cluster, Verdict, say
+from harness.cluster import Cluster, Verdict, say
 
 ITEMS = 10
 

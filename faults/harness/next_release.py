@@ -10,7 +10,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from cluster import require
+from harness.cluster import require
 
 SUFFIX = "-next"
 NEW_RECORD = "Applied a record of the next level"

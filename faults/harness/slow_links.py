@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Self
 
-from cluster import background, require
-from servers_by_hand import ByHand
+from harness.cluster import background, require
+from harness.servers_by_hand import ByHand
 
 
 class SlowLinks(ByHand):

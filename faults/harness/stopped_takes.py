@@ -6,8 +6,8 @@ import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-import cluster
-from cluster import QUEUE, Cluster, Verdict, require, say
+from harness import cluster
+from harness.cluster import QUEUE, Cluster, Verdict, require, say
 
 
 def interrupt_in_outage(c: Cluster, stopped: Iterable[int], *options: str) -> tuple[list[str], str]:

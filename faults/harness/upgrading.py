@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-import cluster as library
-from cluster import require, until
-from servers_by_hand import ByHand
+from harness import cluster as library
+from harness.cluster import require, until
+from harness.servers_by_hand import ByHand
 
 
 class Upgrading(ByHand):

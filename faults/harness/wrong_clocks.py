@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from cluster import Cluster, Verdict, require, say
+from harness.cluster import Cluster, Verdict, require, say
 
 BODY = "(older, younger, low, out) { sync(older, high) sync(younger, high) prioritymerger(high, low, out) }"
 NAMES = "m1", "m2", "m3"

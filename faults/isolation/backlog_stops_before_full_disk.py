@@ -5,9 +5,9 @@ everything arrives once a reader comes. Needs root and loop devices."""
 
 import shutil
 
-import volumes
-from cluster import Cluster, Verdict, finish, run, say
-from long_queue import LongQueue
+from harness import volumes
+from harness.cluster import Cluster, Verdict, finish, run, say
+from harness.long_queue import LongQueue
 
 
 def case() -> Verdict:

@@ -9,8 +9,8 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
-from cluster import Bystander, Cluster, Verdict, options, require, run, say
-from port_stream import Stream, connect, field, puts, takes
+from harness.cluster import Bystander, Cluster, Verdict, options, require, run, say
+from harness.port_stream import Stream, connect, field, puts, takes
 
 MOST = 65_536
 FLOODS = {

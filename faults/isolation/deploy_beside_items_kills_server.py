@@ -13,8 +13,8 @@ import time
 from functools import partial
 from pathlib import Path
 
-import cluster as library
-from cluster import Cluster, Verdict, background, options, run, say
+from harness import cluster as library
+from harness.cluster import Cluster, Verdict, background, options, run, say
 
 
 def case() -> Verdict:

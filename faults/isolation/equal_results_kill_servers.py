@@ -5,9 +5,9 @@ after a restart. With `--control` the transformers' results differ."""
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
-from neighbours import fill_queue, restart_and_read
-from sites import pins
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.neighbours import fill_queue, restart_and_read
+from harness.sites import pins
 
 
 def case() -> Verdict:

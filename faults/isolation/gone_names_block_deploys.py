@@ -6,7 +6,7 @@ Standing connectors take the rest of the room only to make this quick. `--same-n
 
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import QUEUE, Answer, Cluster, Verdict, options, require, run, say
+from harness.cluster import QUEUE, Answer, Cluster, Verdict, options, require, run, say
 
 HUNDRED = "(in[1..100], out[1..100]) { for i = 1..100 { fifo<10>(in[i], out[i]) } }"
 

@@ -5,7 +5,7 @@ behind a failed job of their key. Together they outgrow the heap, yet all get in
 import json
 from collections.abc import Iterable
 
-from cluster import Cluster, Json, Verdict, options, require, run
+from harness.cluster import Cluster, Json, Verdict, options, require, run
 
 BODY = """(a[1..3], all, late, in, work, result, out, failed) {
   join<"value.key", "1h", 10000>(a[1..3], all, late)

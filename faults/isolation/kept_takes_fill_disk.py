@@ -5,9 +5,9 @@ and loop devices."""
 
 import shutil
 
-import volumes
-from cluster import Cluster, Verdict, run
-from long_queue import keep_takes, large_item
+from harness import volumes
+from harness.cluster import Cluster, Verdict, run
+from harness.long_queue import keep_takes, large_item
 
 
 def case() -> Verdict:

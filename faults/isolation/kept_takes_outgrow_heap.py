@@ -6,7 +6,7 @@ Wrong: its takes stop, a server dies, or an item does not come again unchanged.
 
 import json
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 
 def item(seq: int) -> str:

@@ -2,8 +2,8 @@
 """100,000 workers come, finish a job, and are killed with another in hand. None is turned away, though a port has at
 most 65,536 clients. Every job leaves once, and then no name or memory is left of them, also after a failover."""
 
-import services
-from cluster import Cluster, Verdict, finish, options, run, say, until
+from harness import services
+from harness.cluster import Cluster, Verdict, finish, options, run, say, until
 
 BODY = '(in, work, result, out, failed) { jobs<"", "LEASE", 3, 1000000>(in, work, result, out, failed) }'
 CROWD = """

@@ -4,8 +4,8 @@ With `--direct`, the control, its forwarded port leads to the leader."""
 
 import json
 
-from cluster import Verdict, options, run
-from one_address_serves_all import Hidden
+from harness.cluster import Verdict, options, run
+from harness.hidden_servers import Hidden
 
 
 class Small(Hidden):

@@ -9,9 +9,9 @@ connectors have one too.
 
 import time
 
-from cluster import Verdict, background, now, options, run, say
+from harness.cluster import Verdict, background, now, options, run, say
 from large_put_starves_in_backlog import BusyShard
-from sites import Client, Sites, pins
+from harness.sites import Client, Sites, pins
 
 
 def case() -> Verdict:

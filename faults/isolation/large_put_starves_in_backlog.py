@@ -13,8 +13,8 @@ from collections import Counter
 from concurrent.futures import Future
 from functools import partial
 
-from cluster import Cluster, Verdict, background, now, options, require, run, say
-from sites import Sites, pins
+from harness.cluster import Cluster, Verdict, background, now, options, require, run, say
+from harness.sites import Sites, pins
 
 LARGE = "(in, out, src, tap) { variable(in, out) lossy(src, tap) }"
 

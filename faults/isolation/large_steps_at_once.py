@@ -7,7 +7,7 @@ may be 64 MiB in all. Writers put until the buffers behind are held back, and th
 
 from functools import partial
 
-from cluster import Cluster, Verdict, background, options, run, say
+from harness.cluster import Cluster, Verdict, background, options, run, say
 
 
 def fill(c: Cluster, name: str) -> list[str]:

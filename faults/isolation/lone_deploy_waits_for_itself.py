@@ -8,8 +8,8 @@ fewer, is deployed, and the same deploy must then succeed once more. `--control`
 
 from pathlib import Path
 
-import cluster as library
-from cluster import Cluster, Verdict, now, options, run, say
+from harness import cluster as library
+from harness.cluster import Cluster, Verdict, now, options, run, say
 
 
 def case() -> Verdict:

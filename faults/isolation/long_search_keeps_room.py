@@ -5,7 +5,7 @@ Its puts must not wait over 2 s. With `--control` there are two transformers, wh
 
 import time
 
-from cluster import Cluster, Verdict, background, now, options, run, say
+from harness.cluster import Cluster, Verdict, background, now, options, run, say
 
 
 def case() -> Verdict:

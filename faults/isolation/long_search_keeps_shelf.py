@@ -5,7 +5,7 @@ Its puts must not wait over 2 s. With `--control` it has two, whose results stay
 
 import time
 
-from cluster import Cluster, Verdict, background, now, options, run, say
+from harness.cluster import Cluster, Verdict, background, now, options, run, say
 
 
 def stamps(count: int) -> str:

@@ -5,8 +5,8 @@ queue on that shard goes on meanwhile. After a crash of all servers, the items c
 
 import json
 
-from cluster import Cluster, Verdict, background, now, options, run, say
-from long_queue import chunks
+from harness.cluster import Cluster, Verdict, background, now, options, run, say
+from harness.long_queue import chunks
 
 
 def case() -> Verdict:

@@ -7,8 +7,8 @@ With `--split`, the buffer's ends are on different shards. With `--delay`, it is
 
 import time
 
-from cluster import Cluster, Verdict, finish, options, run, say, until
-from long_queue import LongQueue
+from harness.cluster import Cluster, Verdict, finish, options, run, say, until
+from harness.long_queue import LongQueue
 
 
 class LongDelay(LongQueue):

@@ -18,8 +18,8 @@ from re import sub
 
 import grpc  # type: ignore[import]
 
-from cluster import Cluster, Json, Verdict, background, now, options, require, run, say, until
-from port_stream import Stream, connect, field, puts, takes
+from harness.cluster import Cluster, Json, Verdict, background, now, options, require, run, say, until
+from harness.port_stream import Stream, connect, field, puts, takes
 
 CANCEL = field(5, 1)
 FORGET = field(6, 1)

@@ -9,7 +9,7 @@ With `--control` the same values are items in buffers.
 import time
 from functools import partial
 
-from cluster import QUEUE, Cluster, Verdict, background, options, run, say, until
+from harness.cluster import QUEUE, Cluster, Verdict, background, options, run, say, until
 
 MERGER = "(in, low, out) { prioritymerger(in, low, out) }"
 

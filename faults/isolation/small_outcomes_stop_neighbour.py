@@ -8,10 +8,10 @@ With `--old`, that release's `bin/tidelock` runs until the restart, and its read
 
 from pathlib import Path
 
-import cluster as library
-from cluster import Verdict, options, require, run, say, until
-from port_stream import Stream, connect, puts, takes
-from servers_by_hand import ByHand
+from harness import cluster as library
+from harness.cluster import Verdict, options, require, run, say, until
+from harness.port_stream import Stream, connect, puts, takes
+from harness.servers_by_hand import ByHand
 
 PORTS = 10
 BODY = f"(in[1..{PORTS}], out[1..{PORTS}]) {{ for i = 1..{PORTS} sync(in[i], out[i]) }}"

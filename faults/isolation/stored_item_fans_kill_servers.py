@@ -5,8 +5,8 @@ queue must stay readable, also after a restart. With `--control` the put has 10 
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
-from neighbours import fill_queue, restart_and_read
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.neighbours import fill_queue, restart_and_read
 
 FAN = """fan(in, out[1..n]) { fifo<10>(in, held)
     for i = 1..n { transformer<"value + '" + i + "'">(held, x[i]) fifo<10>(x[i], out[i]) } }"""

@@ -5,8 +5,8 @@ items of a plain queue must stay readable, also after a restart. With `--control
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
-from neighbours import fill_queue, restart_and_read
+from harness.cluster import Cluster, Verdict, options, run, say
+from harness.neighbours import fill_queue, restart_and_read
 
 FAN = """(in, out[1..60]) { for i = 1..60 { transformer<"value + '" + i + "'">(in, x[i]) fifo<10>(x[i], out[i]) } }"""
 

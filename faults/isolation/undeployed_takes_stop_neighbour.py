@@ -8,7 +8,7 @@ items have 9 KB. `--rounds` does it all again under new names, and `--restart` t
 
 from itertools import product
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 
 def hoard(c: Cluster, names: list[str], item: str) -> list[str]:

@@ -9,8 +9,8 @@ or got items 4 to 6. `--control` gives s3 Monday's folder.
 
 import time
 
-from cluster import QUEUE, Verdict, options, run
-from histories import Histories
+from harness.cluster import QUEUE, Verdict, options, run
+from harness.histories import Histories
 
 OPTIONS = options(way=("change", "put"), control=False)
 

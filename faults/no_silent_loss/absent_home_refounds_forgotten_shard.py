@@ -10,8 +10,8 @@ With `--control` s6 stays up.
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
 ITEMS = list(range(1, 11))

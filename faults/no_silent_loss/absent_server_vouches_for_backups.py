@@ -10,8 +10,8 @@ must be taken once. With `--control` nothing is put back.
 import signal
 import time
 
-from backups import LATER, SEEDS, BackedUp
-from cluster import Verdict, options, require, run, say, until
+from harness.backups import LATER, SEEDS, BackedUp
+from harness.cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(fault=("kill", "pause"), control=False)
 AWAY, *PARTNERS = LATER

@@ -6,9 +6,9 @@ A buffer's reading half gets items while its third copy is down. The other two t
 
 import shutil
 
-from backup_load import complete
-from backups import adopt_copies
-from cluster import QUEUE, Cluster, Verdict, require, run, until
+from harness.backup_load import complete
+from harness.backups import adopt_copies
+from harness.cluster import QUEUE, Cluster, Verdict, require, run, until
 
 ITEMS = [1, 2, 3, 4, 5]
 

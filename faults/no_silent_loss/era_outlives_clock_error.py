@@ -9,8 +9,8 @@ All servers are put back to Monday, and later restart as s3 alone gets Tuesday's
 
 import time
 
-from cluster import Verdict, now, options, run
-from histories import Histories
+from harness.cluster import Verdict, now, options, run
+from harness.histories import Histories
 
 OPTIONS = options(way=("behind", "ahead"), wait=62, alone=False, control=False)
 WRONG = "" if OPTIONS.control else OPTIONS.way

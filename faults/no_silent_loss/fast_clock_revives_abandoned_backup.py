@@ -9,9 +9,9 @@ The queue must give 1, 2, 3, 7, 8, 9. `--control` has all clocks right. It needs
 
 import time
 
-from backups import SEEDS
-from cluster import Verdict, options, run
-from histories import Histories
+from harness.backups import SEEDS
+from harness.cluster import Verdict, options, run
+from harness.histories import Histories
 
 OPTIONS = options(when=("first", "tuesday"), together=False, one=False, control=False)
 AHEAD = "" if OPTIONS.control else "+1d"

@@ -7,8 +7,8 @@ servers gets `groups/shard-N` from a backup of the second. `--control` leaves th
 
 import shutil
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say
 
 OPTIONS = options(control=False)
 

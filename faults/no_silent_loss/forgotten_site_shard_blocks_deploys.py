@@ -8,8 +8,8 @@ connector, and `status` names the queue.
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
 RULES = '[{nodes: "*", site: a, durability: site}]'

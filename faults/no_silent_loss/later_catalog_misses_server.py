@@ -10,8 +10,8 @@ then give the items. `--control` asks s1 in its place. With `--home` the queue r
 
 import time
 
-from backups import CATALOG, SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import CATALOG, SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(restart=False, home=False, afterwards=False, control=False)
 ALL = range(4)

@@ -10,8 +10,8 @@ Tuesday's folder. The queue must give 1, 2, 3, 7, 8, 9. `--way` says what happen
 import shutil
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say
 
 OPTIONS = options(way=("change", "undeploy"), control=False)
 ITEMS = [1, 2, 3, 7, 8, 9]

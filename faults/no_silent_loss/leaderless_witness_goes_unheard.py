@@ -10,9 +10,9 @@ its neighbour, and its successor must wait too."""
 import signal
 import time
 
-from backups import LATER, SEEDS, BackedUp
-from cluster import QUEUE, Json, Verdict, options, require, run, until
-from sites import Client, pins
+from harness.backups import LATER, SEEDS, BackedUp
+from harness.cluster import QUEUE, Json, Verdict, options, require, run, until
+from harness.sites import Client, pins
 
 
 def case() -> Verdict:

@@ -10,8 +10,8 @@ if need be after the `recover` that `status` asks for. `--control` takes the bac
 import signal
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False, late=False)
 ITEMS = list(range(1, 11))

@@ -12,8 +12,8 @@ survive with their disks, both are kept and nothing is lost". `--control` erases
 import shutil
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
 ITEMS = list(range(1, 11))

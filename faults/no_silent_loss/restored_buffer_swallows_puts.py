@@ -9,9 +9,9 @@ restarts the servers."""
 import time
 from functools import partial
 
-from backups import SEEDS, BackedUp
-from cluster import Json, Verdict, background, options, require, run, say, until
-from sites import Client, pins
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import Json, Verdict, background, options, require, run, say, until
+from harness.sites import Client, pins
 
 PLACES = 3
 

@@ -12,8 +12,8 @@ With `--home s6` the queue is on the first shard that the earlier catalog has fo
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(way=("grow", "drain"), home=("s4", "s6"), health=False, control=False)
 ITEMS = list(range(1, 11))

@@ -9,8 +9,8 @@ takes the backup just after the move instead.
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, background, options, require, run, say
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, background, options, require, run, say
 
 OPTIONS = options(control=False)
 ITEMS = list(range(1, 11))

@@ -9,8 +9,8 @@ the catalog.
 
 import signal
 
-from backups import CATALOG, SEEDS, BackedUp
-from cluster import QUEUE, Verdict, background, options, require, run, say, until
+from harness.backups import CATALOG, SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, background, options, require, run, say, until
 
 OPTIONS = options(control=False)
 CHANGED = "(in, out) { fifo<2000>(in, out) }"

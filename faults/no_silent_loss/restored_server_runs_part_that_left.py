@@ -10,8 +10,8 @@ first, or with `--together` all at once, which makes it a race. `--control` puts
 import signal
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say
 
 OPTIONS = options(control=False, together=False, servers=6, tries=1)
 ALL = range(OPTIONS.servers)

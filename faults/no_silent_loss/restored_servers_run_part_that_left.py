@@ -12,8 +12,8 @@ block, whose files keep their birth times.
 import signal
 import time
 
-from backups import LATER, BackedUp
-from cluster import Verdict, options, require, run, say
+from harness.backups import LATER, BackedUp
+from harness.cluster import Verdict, options, require, run, say
 
 OPTIONS = options(control=False, together=False, blocks=False, tries=1)
 ALL = range(6)

@@ -8,8 +8,8 @@ must work, as docs/operations.md says. `--control` takes the backup after the it
 
 import signal
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, background, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, background, options, require, run, say, until
 
 OPTIONS = options(control=False)
 

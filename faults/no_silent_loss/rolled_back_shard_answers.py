@@ -11,9 +11,9 @@ import threading
 from collections import Counter
 from functools import partial
 
-from backup_load import complete
-from backups import adopt_copies
-from cluster import QUEUE, Cluster, Verdict, background, options, run, until
+from harness.backup_load import complete
+from harness.backups import adopt_copies
+from harness.cluster import QUEUE, Cluster, Verdict, background, options, run, until
 
 
 def case() -> Verdict:

@@ -8,9 +8,9 @@ With `--way blocks` the files do not look like copies, so that only the neighbou
 
 import time
 
-from backups import BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
-from sites import Client, pins
+from harness.backups import BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.sites import Client, pins
 
 PUTS = 50
 

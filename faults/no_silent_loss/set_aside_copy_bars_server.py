@@ -9,8 +9,8 @@ joined.
 
 import re
 
-from backups import CATALOG, SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import CATALOG, SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False, patience=20)
 

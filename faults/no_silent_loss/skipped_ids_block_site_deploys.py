@@ -8,8 +8,8 @@ put. With `--control` the later catalog is put back both times.
 
 import time
 
-from backups import SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 OPTIONS = options(control=False)
 RULES = '[{nodes: "*", site: b, durability: site}]'

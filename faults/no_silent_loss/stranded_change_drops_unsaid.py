@@ -9,8 +9,8 @@ still have its outcome. `--control` leaves the catalog as it was.
 
 import signal
 
-from backups import CATALOG, SEEDS, BackedUp
-from cluster import Verdict, background, options, require, run, say, until
+from harness.backups import CATALOG, SEEDS, BackedUp
+from harness.cluster import Verdict, background, options, require, run, say, until
 
 OPTIONS = options(control=False)
 BODY = "(in, out, p, r) { fifo<1000>(in, out) fifo<1000>(p, r) }"

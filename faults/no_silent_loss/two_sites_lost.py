@@ -9,7 +9,7 @@ import time
 from functools import partial
 from itertools import count
 
-from cluster import Cluster, Result, Verdict, background, now, options, require, run, say, until
+from harness.cluster import Cluster, Result, Verdict, background, now, options, require, run, say, until
 
 QUEUE = "(in, out) { fifo<100000>(in, out) }"
 CUT = "(in, out) { sync(in, x) fifo<100000>(x, out) }"

@@ -10,9 +10,9 @@ import re
 import subprocess
 import time
 
-import services
-from cluster import Cluster, Json, Verdict, now, options, run, say, until
-from sites import pins
+from harness import services
+from harness.cluster import Cluster, Json, Verdict, now, options, run, say, until
+from harness.sites import pins
 
 ITEM_BYTES = 1000
 SERVICE = """

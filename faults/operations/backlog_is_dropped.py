@@ -5,8 +5,8 @@ which is then deployed only on purpose."""
 
 import time
 
-from cluster import Cluster, Result, Verdict, background, options, require, run, until
-from long_queue import LongQueue, chunks
+from harness.cluster import Cluster, Result, Verdict, background, options, require, run, until
+from harness.long_queue import LongQueue, chunks
 
 SHORT = "(in, out) { fifo<9>(in, out) }"
 

@@ -4,8 +4,8 @@ The third server is first started with a mistyped site, and then restarted with 
 at c and is Healthy. A connector must then be deployable at site c, and run there. `--no-typo` is the control.
 """
 
-from cluster import QUEUE, Verdict, options, require, run, say, until
-from servers_by_hand import ByHand
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:

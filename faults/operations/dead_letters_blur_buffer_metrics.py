@@ -8,7 +8,7 @@ The full one's buffer_items is at least half of its buffer_capacity, and the gau
 import re
 import time
 
-from cluster import Cluster, Verdict, require, run, say
+from harness.cluster import Cluster, Verdict, require, run, say
 
 BODY = '(in, out) { fifo<10>(in, a) filter<"value.amount > 0">(a, b) fifo<10>(b, out) }'
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A server that is cut off marks what it says of a connector as unconfirmed, since that may have been undeployed."""
 
-from cluster import QUEUE, Cluster, Verdict, require, run, until
+from harness.cluster import QUEUE, Cluster, Verdict, require, run, until
 
 
 def case() -> Verdict:

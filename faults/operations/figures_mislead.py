@@ -10,7 +10,7 @@ letters   `top` counts the dead letters, also those on disk, and they hold no wr
 
 import json
 
-from cluster import QUEUE, Cluster, Json, Verdict, options, require, run, until
+from harness.cluster import QUEUE, Cluster, Json, Verdict, options, require, run, until
 
 CHECKED = 'filter<"value.amount > 0">'
 

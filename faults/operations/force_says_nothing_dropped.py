@@ -10,8 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from time import sleep
 
-from cluster import Verdict, options, require, run, say, until
-from sites import Sites
+from harness.cluster import Verdict, options, require, run, say, until
+from harness.sites import Sites
 
 ITEMS = 5
 

@@ -13,9 +13,9 @@ import time
 from contextlib import suppress
 
 import grpc  # type: ignore[import]
-from cluster import Cluster, Verdict, background, now, options, run, say
-from late_calls import Redeployed, undeploy_request
-from port_stream import connect, field
+from harness.cluster import Cluster, Verdict, background, now, options, run, say
+from harness.late_calls import Redeployed, undeploy_request
+from harness.port_stream import connect, field
 
 
 def case() -> Verdict:

@@ -11,8 +11,8 @@ import signal
 import socket
 import time
 
-from cluster import Cluster, Verdict, now, options, run, say
-from late_calls import Redeployed, undeploy_request
+from harness.cluster import Cluster, Verdict, now, options, run, say
+from harness.late_calls import Redeployed, undeploy_request
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 HEADERS = {

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from cluster import QUEUE, Cluster, Verdict, background, now, options, require, run, say
+from harness.cluster import QUEUE, Cluster, Verdict, background, now, options, require, run, say
 
 ITEMS = 20
 

@@ -9,8 +9,8 @@ Needs root and loop devices.
 import time
 from http.client import HTTPConnection
 
-import volumes
-from cluster import Cluster, Verdict, options, run, say, until
+from harness import volumes
+from harness.cluster import Cluster, Verdict, options, run, say, until
 
 
 def case() -> Verdict:

@@ -6,7 +6,7 @@ one of them must complete, or `why` must name the heaps as the reason. With `--c
 
 import time
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 FAN = """(in, out[1..N]) { fifo<10>(in, held)
     for i = 1..N { transformer<"value + '" + i + "'">(held, x[i]) sync(x[i], out[i]) } }"""

@@ -2,7 +2,7 @@
 """`dead retry` moves letters to the tail of the `delay` that they came from, as far as it has room, and they wait there
 afresh. The delay is empty at one retry, and holds an item at another."""
 
-from cluster import Cluster, Verdict, now, require, run, until
+from harness.cluster import Cluster, Verdict, now, require, run, until
 
 BODY = '(in, out) { delay<"TIME", 3>(in, x) filter<"value.FIELD > 0">(x, out) }'
 RULES = '[{nodes: "out", site: a}, {nodes: "*", site: b}]'

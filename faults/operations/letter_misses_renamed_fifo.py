@@ -2,7 +2,7 @@
 """A connector is mended by a transformer between a fifo and the failing filter, which renames the fifo. Its items would
 go with it, and so `dead retry` moves its letters there too."""
 
-from cluster import Cluster, Verdict, require, run, until
+from harness.cluster import Cluster, Verdict, require, run, until
 
 BEFORE = '(in, out) { fifo<10>(in, x) filter<"value.sum > 0">(x, out) }'
 AFTER = """(in, out) { fifo<10>(in, w) transformer<"{'sum': value.n}">(w, x) filter<"value.sum > 0">(x, out) }"""

@@ -4,7 +4,7 @@ rename things. They leave once, behind what was there, and the jobs of their key
 
 import json
 
-from cluster import Cluster, Json, Verdict, require, run, until
+from harness.cluster import Cluster, Json, Verdict, require, run, until
 
 BODY = """(a[1..2], in, work, result, put, p[1..5]) {
   join<"value.k", "1s", 9>(a[1..2], X[1], X[2])

@@ -2,8 +2,8 @@
 """A chunk is lost on every copy, and the connector is then changed. `purge`, which `status` advises,
 must still work."""
 
-from cluster import Cluster, Verdict, require, run, until
-from long_queue import LongQueue, chunks
+from harness.cluster import Cluster, Verdict, require, run, until
+from harness.long_queue import LongQueue, chunks
 
 
 def case() -> Verdict:

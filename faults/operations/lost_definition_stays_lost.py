@@ -5,8 +5,8 @@ docs/operations.md says so. A queue is deployed after the catalog's backup, and 
 lost and put back, and the same file is deployed again. `--control` takes the backup after the deploy.
 """
 
-from backups import CATALOG, SEEDS, BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say
+from harness.backups import CATALOG, SEEDS, BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say
 
 OPTIONS = options(control=False)
 

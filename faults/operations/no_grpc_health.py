@@ -3,7 +3,7 @@
 
 import grpc  # type: ignore[import]
 
-from cluster import Cluster, Verdict, require, run, until
+from harness.cluster import Cluster, Verdict, require, run, until
 
 SERVING = b"\x08\x01"
 

@@ -7,7 +7,7 @@ first must be answered within 5 s of the server's waking. With --control, the se
 import signal
 import time
 
-from cluster import QUEUE, Cluster, Verdict, background, now, options, run
+from harness.cluster import QUEUE, Cluster, Verdict, background, now, options, run
 
 
 def case() -> Verdict:

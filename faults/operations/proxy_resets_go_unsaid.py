@@ -9,8 +9,8 @@ import subprocess
 import time
 from contextlib import suppress
 
-from cluster import QUEUE, Verdict, options, require, run
-from servers_by_hand import ByHand
+from harness.cluster import QUEUE, Verdict, options, require, run
+from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:

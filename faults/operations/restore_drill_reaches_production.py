@@ -8,9 +8,9 @@ the copies are started on other ports, with their own seeds. They must serve not
 
 import time
 
-from backups import SEEDS, BackedUp, copy
-from cluster import QUEUE, Verdict, require, run, say, until
-from servers_by_hand import ByHand
+from harness.backups import SEEDS, BackedUp, copy
+from harness.cluster import QUEUE, Verdict, require, run, say, until
+from harness.servers_by_hand import ByHand
 
 ITEMS = list(range(1, 21))
 PLACES = [3, 4, 5]

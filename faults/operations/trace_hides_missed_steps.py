@@ -11,7 +11,7 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Json, Verdict, background, options, require, run, say, until
+from harness.cluster import Cluster, Json, Verdict, background, options, require, run, say, until
 
 
 def case() -> Verdict:

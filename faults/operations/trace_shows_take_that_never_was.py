@@ -10,8 +10,8 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Json, Verdict, background, now, options, require, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Json, Verdict, background, now, options, require, run, say
+from harness.sites import Client, Sites, pins
 
 FILTER = 'filter<"value > 0">'
 SHAPES = {

@@ -12,7 +12,7 @@ import time
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from cluster import Cluster, Verdict, options, require, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say
 
 CASES = {  # The expression; the first, middle and last items; the control's middle item.
     "limit": ("value.map(x, x + 1)", "[1]", json.dumps([7] * 12_000), "[3]", '["seven"]'),

@@ -8,7 +8,7 @@ wait, so they must then get the items. With `--control` too, it is undeployed be
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 BARRIER = """(in[1..{n}], out[1..{n}]) {{ for i = 1..{n} {{ fifo<10>(in[i], x[i]) sync(x[i], out[i]) }}
     for i = 2..{n} syncdrain(x[1], x[i]) }}"""

@@ -9,8 +9,8 @@ is patient.
 from functools import partial
 from itertools import pairwise
 
-from cluster import Verdict, background, now, options, run
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run
+from harness.sites import Client, Sites, pins
 
 
 def case() -> Verdict:

@@ -9,9 +9,9 @@ has woken, the queue must serve again. With `--control` the follower restarts wi
 import signal
 import time
 
-from backups import copy
-from cluster import QUEUE, Verdict, now, options, require, run, say, until
-from sites import Sites
+from harness.backups import copy
+from harness.cluster import QUEUE, Verdict, now, options, require, run, say, until
+from harness.sites import Sites
 
 COPIES = 0, 3, 6
 

@@ -8,8 +8,8 @@ With `--control` it does not."""
 import signal
 import time
 
-import services
-from cluster import Cluster, Verdict, background, options, run
+from harness import services
+from harness.cluster import Cluster, Verdict, background, options, run
 
 BODY = "(in, out, %s) { sync(in, out) %s }"
 SERVICES = {

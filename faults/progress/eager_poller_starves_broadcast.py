@@ -9,8 +9,8 @@ asks.
 import random
 import time
 
-from cluster import Verdict, background, now, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.sites import Client, Sites, pins
 
 SECONDS = 30
 LONGEST_GAP = 8.0

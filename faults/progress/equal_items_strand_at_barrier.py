@@ -5,7 +5,7 @@ is at another site than the fifos' readers. With `--control` all is at one site.
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 COUNT = 34
 BODY = f"""(in, out[1..{COUNT}]) {{ for i = 1..{COUNT} {{ fifo<10>(in, x[i]) sync(x[i], out[i]) }}

@@ -5,7 +5,7 @@ All is on one shard. With `--control` one transformer serves all readers."""
 
 import time
 
-from cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, run, say
 
 COUNT = 40
 STAMP = "transformer<\"value + '!'\">"

@@ -7,8 +7,8 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
-from cluster import Verdict, options, run, say
-from gray_faults import Gray
+from harness.cluster import Verdict, options, run, say
+from harness.gray_faults import Gray
 
 
 def case() -> Verdict:

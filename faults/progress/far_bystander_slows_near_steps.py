@@ -8,8 +8,8 @@ ring."""
 import statistics
 import time
 
-from cluster import Verdict, background, now, options, require, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run, say
+from harness.sites import Client, Sites, pins
 
 ARGS = options(control=False, fault=("none", "pause"), rtt=80)
 WIRES = ("ab", "ba", "ac", "ca") if ARGS.control else ("ab", "ba", "ac", "ca", "bc", "cb")

@@ -6,8 +6,8 @@ obstacle since the step holds the put from its start. With --control, one put wi
 
 import time
 
-from cluster import Verdict, options, run
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, options, run
+from harness.sites import Client, Sites, pins
 
 PUTS = 20
 

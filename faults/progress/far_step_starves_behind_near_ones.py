@@ -11,8 +11,8 @@ cell:   the far put reads a `variable`, which a near writer keeps setting.
 
 import time
 
-from cluster import Verdict, background, now, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.sites import Client, Sites, pins
 
 SHAPES = {
     "fan": (

@@ -7,8 +7,8 @@ reader, and the far one has a second input, which is idle. With --control, nobod
 
 import time
 
-from cluster import Verdict, options, require, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, options, require, run, say
+from harness.sites import Client, Sites, pins
 
 POLLS = 20
 MERGER = "(near, far, poll) { sync(near, poll) sync(far, poll) }"

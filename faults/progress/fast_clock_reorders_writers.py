@@ -7,9 +7,9 @@ With `--way all` one more writer comes to c, and then every server restarts with
 With `--control` the clock is right. It needs libfaketime.
 """
 
-from cluster import Cluster, Verdict, options, require, run, until
-from sites import pins
-from wrong_clocks import clock_ahead, older_go_first, save_late_put, save_puts
+from harness.cluster import Cluster, Verdict, options, require, run, until
+from harness.sites import pins
+from harness.wrong_clocks import clock_ahead, older_go_first, save_late_put, save_puts
 
 
 def case() -> Verdict:

@@ -8,9 +8,9 @@ When the cut has ended, a take must get the older item. With `--control` that cl
 
 import time
 
-from cluster import Verdict, options, require, run, until
-from sites import Sites, pins
-from wrong_clocks import clock_ahead, older_go_first, save_puts
+from harness.cluster import Verdict, options, require, run, until
+from harness.sites import Sites, pins
+from harness.wrong_clocks import clock_ahead, older_go_first, save_puts
 
 SITE = 0, 3, 6
 RULES = pins(b="high low out older") + '- {nodes: "younger", site: a, durability: site}\n'

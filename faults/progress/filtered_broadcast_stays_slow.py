@@ -7,8 +7,8 @@ a second, and `tidelock take --follow` reads. There is no fault. With --control,
 import subprocess
 import time
 
-from cluster import Verdict, background, now, options, require, run, say, spawn, until
-from sites import Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run, say, spawn, until
+from harness.sites import Sites, pins
 
 FILTER = 'filter<"value > 0">'
 FILTERED = f"(in, x, y) {{ lossy(in, p) {FILTER}(p, x) lossy(in, q) {FILTER}(q, y) }}"

@@ -5,7 +5,7 @@ import random
 import sys
 import time
 
-from cluster import Cluster, Verdict, background, options, run, say
+from harness.cluster import Cluster, Verdict, background, options, run, say
 
 sys.path.insert(0, "clients/python/src")
 import tidelock  # type: ignore[import]  # noqa: E402

@@ -8,8 +8,8 @@ It is a race, which shows in about one run of three.
 
 import time
 
-from cluster import Verdict, background, now, options, require, run, say
-from sites import Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run, say
+from harness.sites import Sites, pins
 
 
 def case() -> Verdict:

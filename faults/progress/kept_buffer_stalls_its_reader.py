@@ -10,8 +10,8 @@ One client puts an item and takes it again, at each queue in turn, so there neve
 import statistics
 import time
 
-from cluster import Cluster, Verdict, now, options, require, run, say
-from sites import Client, pins
+from harness.cluster import Cluster, Verdict, now, options, require, run, say
+from harness.sites import Client, pins
 
 BODY = """(in1, in2, out1, out2, pair) {
   fifo<10>(in1, m) fifo<10>(in2, n) either(m, out1, p) either(n, out2, q) syncdrain(p, q) sync(p, pair) }"""

@@ -9,9 +9,9 @@ answers. `--writers 4` is the control."""
 import subprocess
 from contextlib import suppress
 
-import services
-from cluster import QUEUE, Verdict, now, options, require, run
-from narrow import NarrowClients
+from harness import services
+from harness.cluster import QUEUE, Verdict, now, options, require, run
+from harness.narrow import NarrowClients
 
 VARIABLE = "(in, out) { variable(in, out) }"
 # The arguments are the way, the sessions, the bytes of a value, and how many sessions open before any call.

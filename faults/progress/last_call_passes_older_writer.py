@@ -8,8 +8,8 @@ Elsewhere in the region, a broadcast goes to far subscribers. With --control, no
 import random
 import time
 
-from cluster import Verdict, background, now, options, require, run
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run
+from harness.sites import Client, Sites, pins
 
 FILTER = 'filter<"value > 0">'
 MERGER = "sync(old, out) sync(young, out)"

@@ -4,8 +4,8 @@ the other two, which take its leads within 5 s. After 10 s every connector's p99
 
 import time
 
-from cluster import Verdict, background, now, options, run, say
-from gray_faults import GRACE, SICK, ClientLink, judge, judge_handover, measure
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.gray_faults import GRACE, SICK, ClientLink, judge, judge_handover, measure
 
 
 def case() -> Verdict:

@@ -7,8 +7,8 @@ start must complete. `--hops 40 --rtt 80` is the full size. With `--control` the
 
 import time
 
-from cluster import Verdict, now, options, require, run, say
-from sites import Sites
+from harness.cluster import Verdict, now, options, require, run, say
+from harness.sites import Sites
 
 
 def case() -> Verdict:

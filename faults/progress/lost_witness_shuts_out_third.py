@@ -8,7 +8,7 @@ With --control, the fourth server lives.
 import signal
 import time
 
-from cluster import QUEUE, Cluster, Verdict, now, options, require, run, say
+from harness.cluster import QUEUE, Cluster, Verdict, now, options, require, run, say
 
 
 def case() -> Verdict:

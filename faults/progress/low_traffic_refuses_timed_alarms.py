@@ -6,8 +6,8 @@ low items.
 
 import time
 
-from cluster import Verdict, options, run
-from sites import Client, Sites, Traffic, pins
+from harness.cluster import Verdict, options, run
+from harness.sites import Client, Sites, Traffic, pins
 
 ALARMS = 10
 BODY = "(alarm, low, out) { fifo<10>(alarm, high) prioritymerger(high, low, merged) sync(merged, out) }"

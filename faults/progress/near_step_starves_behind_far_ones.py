@@ -12,8 +12,8 @@ fan:     the sinks are readers, and each rival also writes to a reader at c.
 import random
 import time
 
-from cluster import Verdict, background, now, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.sites import Client, Sites, pins
 
 MERGERS = "sync(near, m) sync(near, n) sync(in1, m) sync(in2, n)"
 SHAPES = {

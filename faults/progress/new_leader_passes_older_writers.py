@@ -8,8 +8,8 @@ With `--fault change` no server fails: the take waits too, and a change of the c
 
 import time
 
-from cluster import Verdict, background, options, require, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, options, require, run, say
+from harness.sites import Client, Sites, pins
 
 MERGER = "(old, mid, young, hub, gate) { sync(old, hub) sync(mid, hub) sync(young, hub) %s }"
 ROUTER = "(old, mid, young, hub, gate) { xrouter(hub, o[1..3]) sync(o[1], old) sync(o[2], mid) sync(o[3], young) %s }"

@@ -7,8 +7,8 @@ With `--writer` a near put comes with that reader. With `--control` nobody joins
 
 import time
 
-from cluster import Verdict, options, require, run, say
-from sites import Sites, pins
+from harness.cluster import Verdict, options, require, run, say
+from harness.sites import Sites, pins
 
 
 def case() -> Verdict:

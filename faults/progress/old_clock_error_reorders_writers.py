@@ -9,10 +9,10 @@ It needs libfaketime.
 
 import signal
 
-from backups import SEEDS, BackedUp
-from cluster import Verdict, options, require, run, until
-from sites import pins
-from wrong_clocks import clock_ahead, older_go_first, save_late_put, save_puts
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import Verdict, options, require, run, until
+from harness.sites import pins
+from harness.wrong_clocks import clock_ahead, older_go_first, save_late_put, save_puts
 
 FAST = 2
 

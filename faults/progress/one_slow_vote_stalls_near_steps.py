@@ -17,8 +17,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import Verdict, background, now, options, require, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run, say
+from harness.sites import Client, Sites, pins
 
 BODY = "(far, rare, in, out1, out2) { sync(far, out1) sync(far, out2) sync(in, out1) sync(rare, out1) }"
 SLOW_DISK = """#define _GNU_SOURCE

@@ -9,8 +9,8 @@ With `--way two` only the leader and one follower do. The same leader then serve
 import signal
 import time
 
-from cluster import QUEUE, Verdict, now, options, require, run, until
-from sites import Sites
+from harness.cluster import QUEUE, Verdict, now, options, require, run, until
+from harness.sites import Sites
 
 COPIES = 0, 3, 6
 

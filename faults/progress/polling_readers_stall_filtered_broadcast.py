@@ -9,8 +9,8 @@ import threading
 import time
 from functools import partial
 
-from cluster import Verdict, background, now, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, run, say
+from harness.sites import Client, Sites, pins
 
 ARGS = options(control=False, readers=20, timeout=0.25, rest=0.5, rtt=20, seconds=25)
 READERS = range(ARGS.readers)

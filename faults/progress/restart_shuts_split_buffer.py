@@ -6,8 +6,8 @@ items later. `--fault none` leaves the trigger out."""
 import time
 from itertools import permutations
 
-from cluster import Cluster, Json, Verdict, options, require, run, say, until
-from sites import Client, pins
+from harness.cluster import Cluster, Json, Verdict, options, require, run, say, until
+from harness.sites import Client, pins
 
 PLACES = 6
 

@@ -10,8 +10,8 @@ pass after the cut, after that kill, and after the change of leader. `--control`
 import threading
 import time
 
-from cluster import QUEUE, Verdict, background, now, options, require, run, until
-from sites import Sites
+from harness.cluster import QUEUE, Verdict, background, now, options, require, run, until
+from harness.sites import Sites
 
 COPIES = 0, 3, 6
 

@@ -7,8 +7,8 @@ s4 is paused. Three servers are added, and the three founders removed. Then s4 g
 
 import signal
 
-from backups import SEEDS, BackedUp
-from cluster import Verdict, options, require, run, say, until
+from harness.backups import SEEDS, BackedUp
+from harness.cluster import Verdict, options, require, run, say, until
 
 PATIENCE = 25
 

@@ -8,8 +8,8 @@ With `--patience 0` the nearest step gets most.
 
 from functools import partial
 
-from cluster import Verdict, background, now, options, require, run
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, background, now, options, require, run
+from harness.sites import Client, Sites, pins
 
 RING = """(a, b, c, p, q, r) {
   xrouter(a, al, ar) xrouter(b, bl, br) xrouter(c, cl, cr)

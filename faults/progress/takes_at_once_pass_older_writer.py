@@ -8,7 +8,7 @@ With --control it sends each take after the answer to the one before.
 
 import time
 
-from cluster import Cluster, Verdict, options, run
+from harness.cluster import Cluster, Verdict, options, run
 
 WRITERS = list("dgehfij")
 TREE = """(d, e, f, g, h, i, j, out) {

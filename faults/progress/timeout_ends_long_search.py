@@ -4,8 +4,8 @@
 A put passes costly filters into an empty queue, all on one shard. There is no fault, load or rival.
 """
 
-from cluster import Cluster, Verdict, now, options, require, run
-from sites import Client
+from harness.cluster import Cluster, Verdict, now, options, require, run
+from harness.sites import Client
 
 
 def case() -> Verdict:

@@ -8,8 +8,8 @@ Each pair of sites is tried. `--control` has a queue in the variable's place, be
 import time
 from itertools import permutations
 
-from cluster import Verdict, options, run, say
-from sites import Client, Sites, pins
+from harness.cluster import Verdict, options, run, say
+from harness.sites import Client, Sites, pins
 
 TRIES = 10
 

@@ -12,9 +12,9 @@ import subprocess
 import time
 from pathlib import Path
 
-import cluster as library
-from backups import LATER, BackedUp
-from cluster import Verdict, options, require, run, say, until
+from harness import cluster as library
+from harness.backups import LATER, BackedUp
+from harness.cluster import Verdict, options, require, run, say, until
 
 OPTIONS = options(way=("chown", "upgrade"), release="", control=False)
 

@@ -7,8 +7,8 @@ import json
 import tempfile
 from pathlib import Path
 
-from cluster import Cluster, Verdict, now, options, run, say
-from long_queue import LongQueue
+from harness.cluster import Cluster, Verdict, now, options, run, say
+from harness.long_queue import LongQueue
 
 
 def case() -> Verdict:

@@ -6,8 +6,8 @@ disk. `--megabytes 10000` needs 33 GB."""
 
 from itertools import count
 
-from cluster import Cluster, Verdict, finish, now, options, require, run, say, until
-from long_queue import LongQueue, chunks
+from harness.cluster import Cluster, Verdict, finish, now, options, require, run, say, until
+from harness.long_queue import LongQueue, chunks
 from wiped_copy_fetches_backlog import names, wipe
 
 SEQS = count(1)

@@ -8,8 +8,8 @@ half of a split buffer when the change begins."""
 import random
 import time
 
-from cluster import Cluster, Result, Verdict, background, now, options, require, run, until
-from long_queue import LongQueue
+from harness.cluster import Cluster, Result, Verdict, background, now, options, require, run, until
+from harness.long_queue import LongQueue
 
 LONGER = "(in, out) { fifo<2000000>(in, out) }"
 

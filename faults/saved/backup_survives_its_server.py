@@ -4,8 +4,8 @@ Each sends only what is new."""
 
 import json
 
-import backlogs
-from cluster import Cluster, Verdict, finish, require, run, until
+from harness import backlogs
+from harness.cluster import Cluster, Verdict, finish, require, run, until
 
 SIZE = 2000
 

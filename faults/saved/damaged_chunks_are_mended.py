@@ -7,8 +7,8 @@ restart, and the rest drains once the file is put back on one of them."""
 
 from pathlib import Path
 
-from cluster import Cluster, Verdict, now, options, run, say, until
-from long_queue import LongQueue, chunks
+from harness.cluster import Cluster, Verdict, now, options, run, say, until
+from harness.long_queue import LongQueue, chunks
 
 
 def damage(file: Path) -> None:

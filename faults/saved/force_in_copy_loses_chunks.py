@@ -6,9 +6,9 @@ the old servers are down until the call has been answered. It must then end unde
 
 import time
 
-from cluster import Verdict, background, options, require, run, say, until
-from long_queue import LongQueue, chunks, keep_takes, large_item
-from sites import Sites
+from harness.cluster import Verdict, background, options, require, run, say, until
+from harness.long_queue import LongQueue, chunks, keep_takes, large_item
+from harness.sites import Sites
 
 OLD, NEW = (f'[{{nodes: "*", site: {site}, durability: site}}]' for site in "ba")
 

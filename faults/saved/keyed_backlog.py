@@ -6,7 +6,7 @@ import json
 import random
 from collections.abc import Iterable
 
-from cluster import Cluster, Json, Verdict, options, require, run, say, until
+from harness.cluster import Cluster, Json, Verdict, options, require, run, say, until
 
 BODY = """(a, b, in[1..2], both, late, job, work, result, out, failed) {
   delay<"TIME", 1000000>(a, b)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from itertools import count, pairwise
 from typing import Any, NamedTuple
 
-from cluster import Answer, Cluster, Verdict, background, now, options, require, run, say, until
+from harness.cluster import Answer, Cluster, Verdict, background, now, options, require, run, say, until
 
 WAIT, RETRY, TRIES = 1.5, 0.4, 3
 BODIES = {

@@ -5,7 +5,7 @@ so small that groups and leased jobs go to disk, and each server is killed in tu
 import json
 import time
 
-from cluster import Cluster, Verdict, finish, options, run
+from harness.cluster import Cluster, Verdict, finish, options, run
 
 BODY = """(a, b, pair, pair2, both, late, in, work, result, out, failed) {
   delay<"4s", 1000000>(a, b)

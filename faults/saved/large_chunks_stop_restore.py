@@ -4,7 +4,7 @@ or with `--of backlog` those of a long plain backlog on a large heap."""
 
 import json
 
-from cluster import Cluster, Verdict, options, require, run, until
+from harness.cluster import Cluster, Verdict, options, require, run, until
 
 BODIES = {
     "groups": '(in[1..8], out, late) { join<"value.k", "1h", 9>(in[1..8], out, late) }',

@@ -6,8 +6,8 @@ A cluster with too few machines gets it with copies elsewhere, and says so.
 
 from pathlib import Path
 
-from cluster import QUEUE, Cluster, Verdict, require, run, until
-from servers_by_hand import ByHand
+from harness.cluster import QUEUE, Cluster, Verdict, require, run, until
+from harness.servers_by_hand import ByHand
 
 ITEMS = [1, 2, 3]
 

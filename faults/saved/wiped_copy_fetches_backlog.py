@@ -6,8 +6,8 @@ With `--way replace`, each is removed from a cluster of six instead, and its dis
 
 import shutil
 
-from cluster import Cluster, Verdict, finish, now, options, require, run, say, until
-from long_queue import LongQueue, chunks
+from harness.cluster import Cluster, Verdict, finish, now, options, require, run, say, until
+from harness.long_queue import LongQueue, chunks
 
 
 def names(c: Cluster, server: int) -> set[str]:

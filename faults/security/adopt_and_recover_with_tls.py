@@ -4,9 +4,9 @@
 All folders of a cluster with credentials are put back, and adopted. Then two of its three servers are lost.
 """
 
-from backups import SEEDS, copy
-from cluster import QUEUE, Result, Verdict, finish, require, run, say, spawn, until
-from servers_by_hand import ByHand
+from harness.backups import SEEDS, copy
+from harness.cluster import QUEUE, Result, Verdict, finish, require, run, say, spawn, until
+from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:

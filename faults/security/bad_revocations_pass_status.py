@@ -9,8 +9,8 @@ With `--control` the line is a token's id.
 import time
 import uuid
 
-from cluster import QUEUE, Result, Verdict, finish, options, require, run, say, spawn, until
-from servers_by_hand import ByHand
+from harness.cluster import QUEUE, Result, Verdict, finish, options, require, run, say, spawn, until
+from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:

@@ -10,9 +10,9 @@ import socket
 import ssl
 from pathlib import Path
 
-from backups import SEEDS
-from cluster import Result, Verdict, finish, require, run, spawn, until
-from servers_by_hand import ByHand
+from harness.backups import SEEDS
+from harness.cluster import Result, Verdict, finish, require, run, spawn, until
+from harness.servers_by_hand import ByHand
 
 
 def shown(port: int, authority: Path) -> bytes | None:

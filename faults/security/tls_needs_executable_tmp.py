@@ -9,8 +9,8 @@ import socket
 import subprocess
 from contextlib import suppress
 
-from cluster import TIDELOCK, Verdict, options, require, run, until
-from servers_by_hand import ByHand
+from harness.cluster import TIDELOCK, Verdict, options, require, run, until
+from harness.servers_by_hand import ByHand
 
 
 def listens(port: int) -> bool:

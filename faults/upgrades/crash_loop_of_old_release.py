@@ -11,9 +11,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import cluster
-from cluster import Cluster, Verdict, options, require, run, say, until
-from port_stream import Stream, connect, takes
+from harness import cluster
+from harness.cluster import Cluster, Verdict, options, require, run, say, until
+from harness.port_stream import Stream, connect, takes
 
 
 def copies(c: Cluster) -> None:

@@ -4,8 +4,8 @@ written". That also holds if the outage was the servers' upgrade from 0.2.0, and
 
 RELEASE, in the environment, is the folder of a built 0.2.0. With `--control` the servers are new from the start."""
 
-from cluster import Verdict, options, run
-from stopped_takes import take_through_upgrade
+from harness.cluster import Verdict, options, run
+from harness.stopped_takes import take_through_upgrade
 
 
 def case() -> Verdict:

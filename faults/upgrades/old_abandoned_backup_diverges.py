@@ -11,9 +11,9 @@ With `--deploy` each day also deploys a connector of its own, and s3 must serve 
 import time
 from pathlib import Path
 
-import cluster as library
-from cluster import QUEUE, Verdict, options, require, run, say, until
-from histories import Histories
+from harness import cluster as library
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
+from harness.histories import Histories
 
 ALL = [0, 1, 2]
 

@@ -11,8 +11,8 @@ import signal
 import time
 from functools import partial
 
-from cluster import QUEUE, Cluster, Verdict, background, options, run, say
-from open_requests import Sent
+from harness.cluster import QUEUE, Cluster, Verdict, background, options, run, say
+from harness.open_requests import Sent
 
 THREADS = 50
 

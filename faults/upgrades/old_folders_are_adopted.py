@@ -4,9 +4,9 @@
 import gzip
 import json
 
-from backups import VIEW, copy
-from cluster import QUEUE, Verdict, options, run, until
-from upgrading import Upgrading
+from harness.backups import VIEW, copy
+from harness.cluster import QUEUE, Verdict, options, run, until
+from harness.upgrading import Upgrading
 
 ITEMS = [1, 2, 3]
 

@@ -7,9 +7,9 @@ the undeploy comes after the upgrade. `--old` names the earlier release's bin/ti
 
 from pathlib import Path
 
-import cluster as library
-from cluster import QUEUE, Verdict, options, require, run
-from servers_by_hand import ByHand
+from harness import cluster as library
+from harness.cluster import QUEUE, Verdict, options, require, run
+from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:

@@ -11,10 +11,10 @@ import shutil
 import time
 from typing import Self
 
-import next_release
-from backups import SEEDS, copy
-from cluster import Result, Verdict, background, finish, now, options, require, run, say, until
-from servers_by_hand import ByHand
+from harness import next_release
+from harness.backups import SEEDS, copy
+from harness.cluster import Result, Verdict, background, finish, now, options, require, run, say, until
+from harness.servers_by_hand import ByHand
 
 FLOW = "import reo.sync; import reo.fifo; flow(in, out) { sync(in, mid) fifo<100000>(mid, out) }"
 LOAD = """deploy:

@@ -17,9 +17,9 @@ import shutil
 import time
 from pathlib import Path
 
-import cluster as library
-from backups import BackedUp
-from cluster import QUEUE, Verdict, options, require, run, say, until
+from harness import cluster as library
+from harness.backups import BackedUp
+from harness.cluster import QUEUE, Verdict, options, require, run, say, until
 
 ALL = [0, 1, 2]
 

@@ -8,9 +8,9 @@ Three servers of an earlier release are stopped, and two start with this one. Wi
 import time
 from pathlib import Path
 
-import cluster as library
-from backups import BackedUp
-from cluster import Verdict, options, require, run, until
+from harness import cluster as library
+from harness.backups import BackedUp
+from harness.cluster import Verdict, options, require, run, until
 
 
 def case() -> Verdict:

@@ -13,9 +13,9 @@ import subprocess
 import time
 from pathlib import Path
 
-import cluster as library
-from cluster import Verdict, options, require, run, say, spawn, until
-from sites import Sites
+from harness import cluster as library
+from harness.cluster import Verdict, options, require, run, say, spawn, until
+from harness.sites import Sites
 
 ITEMS = 10
 

@@ -7,8 +7,8 @@ new part that needs a new shard waits, while the other runs. Then all servers ar
 import time
 from collections import Counter
 
-from cluster import Verdict, background, options, require, run, until
-from upgrading import Upgrading
+from harness.cluster import Verdict, background, options, require, run, until
+from harness.upgrading import Upgrading
 
 PARTS = "import reo.sequencer; import reo.xrouter;"
 LANES = """(in, out) {

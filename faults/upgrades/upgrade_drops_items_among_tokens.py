@@ -4,8 +4,8 @@ A buffer gets a token and five items. Release 0.2.0, whose bin/tidelock is `--ol
 upgrade, `undeploy` must be refused.
 """
 
-from cluster import Verdict, options, run
-from upgrading import Upgrading
+from harness.cluster import Verdict, options, run
+from harness.upgrading import Upgrading
 
 PARTS = "import reo.fifofull;"
 BODY = '(in, out) { fifofull<0>(s, t) filter<"true">(t, x) sync(in, x) fifo<9>(x, out) }'

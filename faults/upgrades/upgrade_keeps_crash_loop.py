@@ -8,8 +8,8 @@ upgrade no server may die, and an item must be there. `--old` is 0.2.0's launche
 import time
 from pathlib import Path
 
-import cluster as library
-from cluster import QUEUE, Cluster, Verdict, options, require, run
+from harness import cluster as library
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run
 
 
 def case() -> Verdict:

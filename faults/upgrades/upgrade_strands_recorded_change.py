@@ -9,9 +9,9 @@ which restarts 0.1.0, and `--keep-port`, which changes only the placement.
 import time
 from pathlib import Path
 
-import cluster as library
-from cluster import Verdict, options, require, run, say, until
-from servers_by_hand import ByHand
+from harness import cluster as library
+from harness.cluster import Verdict, options, require, run, say, until
+from harness.servers_by_hand import ByHand
 
 QUEUE = "(in, out) { fifo<1000>(in, x) sync(x, out) }"
 ITEMS = list(range(1, 11))

@@ -13,8 +13,8 @@ import time
 from functools import partial
 from itertools import count
 
-from cluster import Answer, Json, Verdict, background, now, options, require, run, say, until
-from upgrading import Upgrading
+from harness.cluster import Answer, Json, Verdict, background, now, options, require, run, say, until
+from harness.upgrading import Upgrading
 
 QUEUE = "(in, out) { fifo<20000>(in, out) }"
 RING = "(in, out, turn[1..3]) { fifo<20000>(in, out) sequencer(turn[1..3]) }"

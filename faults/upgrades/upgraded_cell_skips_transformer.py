@@ -8,9 +8,9 @@ After the upgrade a change removes the one behind it, which may be refused. `--o
 
 from pathlib import Path
 
-import cluster as library
-from cluster import Verdict, options, require, run, say, until
-from servers_by_hand import ByHand
+from harness import cluster as library
+from harness.cluster import Verdict, options, require, run, say, until
+from harness.servers_by_hand import ByHand
 
 TENFOLD = 'transformer<"value * 10">'
 BODIES = [

@@ -1,6 +1,6 @@
 # A server that had been away vouched for two backups
 
-**Found by** an independent model tester of recent fixes (`faults/absent_server_vouches_for_backups.py`, written again from its notes).
+**Found by** an independent model tester of recent fixes (`faults/no_silent_loss/absent_server_vouches_for_backups.py`, written again from its notes).
 
 **How it showed.** A shard's leader was killed or paused, and a queue moved away. The other two servers were put back from before the move, and the three met before the catalog's servers had started.
 The queue ran on its old shard again: one item doubled, one lost.

@@ -1,6 +1,6 @@
 # Mistyped admin fields were acted on
 
-**Found by** an independent model reviewer (`faults/admin_fields_are_coerced.py`).
+**Found by** an independent model reviewer (`faults/operations/admin_fields_are_coerced.py`).
 
 **How it showed.** `"force": 2` dropped items, `"shard": 1.9` meant 1, and `recover` without `shard` meant the catalog.
 

@@ -10,4 +10,4 @@ If it restarts before the neighbours have agreed, the shard stops again, which l
 
 **Second fix.** That missed a third copy whose server never restarted. [Evidence now names its recovery](../evidence-names-its-recovery.md).
 
-**Tests.** `AdoptTest.anAdoptionAcceptsNoLaterRollback` and `faults/adopted_shard_hides_later_loss.py`.
+**Tests.** `AdoptTest.anAdoptionAcceptsNoLaterRollback` and `faults/no_silent_loss/adopted_shard_hides_later_loss.py`.

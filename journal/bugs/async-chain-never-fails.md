@@ -2,7 +2,7 @@
 
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
-**Found by** an independent model tester of [the fix for shared handlers](joining-thread-runs-handler.md), which caused it (`faults/async_chain_never_fails.py`). No release had it.
+**Found by** an independent model tester of [the fix for shared handlers](joining-thread-runs-handler.md), which caused it (`faults/clients/async_chain_never_fails.py`). No release had it.
 
 **How it showed.** With 1,000 or more `thenComposeAsync` links, an early failure left the last future open for ever.
 

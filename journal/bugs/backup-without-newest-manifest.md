@@ -6,4 +6,4 @@ The manifest was the only sign that a backup had finished. Chunks that no manife
 A mark written at the start would make such a failure spoil the folder.
 
 A backup now ends by leaving an empty file in `finished`, named like its manifest. The newest of those must have its manifest. Older manifests may be deleted.
-A folder that has lost both files still looks like one whose last backup failed. `faults/backlog_is_backed_up.py` covers it.
+A folder that has lost both files still looks like one whose last backup failed. `faults/saved/backlog_is_backed_up.py` covers it.

@@ -1,6 +1,6 @@
 # A server that joined with a full disk made deploys hang
 
-**Found by** an independent model tester of replication (`faults/bad_disk_at_join.py`).
+**Found by** an independent model tester of replication (`faults/saved/bad_disk_at_join.py`).
 
 **How it showed.** The new server's shard never had a leader, and deploys that were placed on it got no answer.
 

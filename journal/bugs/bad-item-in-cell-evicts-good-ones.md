@@ -1,6 +1,6 @@
 # A bad item stayed in a cell, and good ones became dead letters
 
-**Found by** an independent model tester of the language (`faults/bad_item_in_cell_evicts_good_ones.py`).
+**Found by** an independent model tester of the language (`faults/faithful/bad_item_in_cell_evicts_good_ones.py`).
 
 **How it showed.** An expression read a rate from a `variable` and an order from a `syncfifo1`. One bad order stayed for ever, and each new rate
 went to `dead-letter`.

@@ -10,6 +10,6 @@ The server gave every token 503 while its `/readyz` was 200, and `put` blamed a 
 **Fix.** A server's survey carries the fault. `status` shows it in the rows of the catalog and of the shards that the server leads, since earlier commands reject new fields. `/readyz` says 503.
 The three clients name the server that gave an empty redirect, and point to `status`.
 
-**Tests.** `CredentialsTest.noTokenWorksWhile…`; `faults/bad_revocations_pass_status.py`.
+**Tests.** `CredentialsTest.noTokenWorksWhile…`; `faults/security/bad_revocations_pass_status.py`.
 
 **Cost.** `/readyz` and `status` may read the file, at most once a second. Those shards count as under-replicated, though their copies are whole.

@@ -1,6 +1,6 @@
 # Held-back writers stopped every reader of large items
 
-**Found by** an independent model tester of the clients (`faults/blocked_writers_starve_readers.py`).
+**Found by** an independent model tester of the clients (`faults/isolation/blocked_writers_starve_readers.py`).
 
 **How it showed.** 80 writers waited with values of 1.1 MB. No reader on their server got an item over 64 KiB, not even their own.
 

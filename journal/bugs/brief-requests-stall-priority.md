@@ -1,6 +1,6 @@
 # A priority merger stopped while its high writer and its reader both polled
 
-**Found by** an independent model tester of the fixes for timeouts. Only the name of its script was kept, and `faults/brief_requests_stall_priority.py` was written anew from that.
+**Found by** an independent model tester of the fixes for timeouts. Only the name of its script was kept, and `faults/progress/brief_requests_stall_priority.py` was written anew from that.
 [Barring later partners](timeout-zero-meets-later-partner.md) caused it. Commit 36974966 does not have it.
 
 **How it showed.** High puts with a timeout of 10 ms came from 40 ms away, takes had 30 ms, and a patient put waited at the low input. Nothing flowed in 10 s, where 48 items had before.

@@ -1,6 +1,6 @@
 # One broken link stopped buffers and steps
 
-**Found by** an independent model tester (`faults/broken_link_stops_buffer.py`).
+**Found by** an independent model tester (`faults/progress/broken_link_stops_buffer.py`).
 
 **How it showed.** Only the link between sites a and b was cut. Buffers and steps across it stopped, requests that b forwarded to a hung, and `status` called the server at b down.
 

@@ -1,6 +1,6 @@
 # A site that a step did not touch held it up
 
-**Found by** an independent model tester of steps across cuts (`faults/bystanding_site_blocks_steps.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/bystanding_site_blocks_steps.py`).
 
 **How it showed.** Items went from site b to site c. When site a was cut off, with an idle port that cannot fail over, they stopped until the cut healed.
 

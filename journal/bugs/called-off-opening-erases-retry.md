@@ -1,6 +1,6 @@
 # A Java opening that was called off erased the next attempt
 
-**Found by** an independent model tester of [the fixes for unused names](idle-names-fill-port.md) (`faults/called_off_opening_erases_retry.py`, written again from the find's name, since its notes were lost).
+**Found by** an independent model tester of [the fixes for unused names](idle-names-fill-port.md) (`faults/clients/called_off_opening_erases_retry.py`, written again from the find's name, since its notes were lost).
 
 **How it showed.** A program cancelled `writerAsync` at about the moment of its answer, and opened a writer under the same throwaway name. 37 of 171 such writers then failed a put.
 

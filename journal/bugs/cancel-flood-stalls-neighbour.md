@@ -1,6 +1,6 @@
 # A flood of requests that end at once stalled a neighbour
 
-**Found by** an independent model tester of the memory fixes. `faults/cancel_flood_stalls_neighbour.py` shows it. With 80 streams of 65,536 cancelled takes, a queue on the same shard waited 6 to 9 s, and
+**Found by** an independent model tester of the memory fixes. `faults/isolation/cancel_flood_stalls_neighbour.py` shows it. With 80 streams of 65,536 cancelled takes, a queue on the same shard waited 6 to 9 s, and
 with 400 streams over 22 s. The same with puts cost the server its lead, or its heap.
 
 **Wrong guess.** `Timeouts.refuseFirst` was suspected. It is no slower than any other answer: takes with a timeout of 0 stalled the neighbour as long.

@@ -1,6 +1,6 @@
 # A `cancel` waited behind its stream's unread puts
 
-**Found by** a model's review of the code (`faults/cancel_waits_behind_puts.py`).
+**Found by** a model's review of the code (`faults/clients/cancel_waits_behind_puts.py`).
 
 **How it showed.** A writer had sent more puts than the server had room for, and nobody took them. Its `cancel` was never read, nor was the
 `done` that would have let its puts go on.

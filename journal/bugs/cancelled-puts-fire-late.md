@@ -1,6 +1,6 @@
 # Cancelled puts happened seconds later
 
-**Found by** an independent model tester of the memory fixes (`faults/cancelled_puts_fire_late.py`).
+**Found by** an independent model tester of the memory fixes (`faults/clients/cancelled_puts_fire_late.py`).
 
 **How it showed.** Another writer had used up the memory for waiting puts. Of 250 puts that were then cancelled, about 230 reached a reader that came 4 s later.
 

@@ -1,6 +1,6 @@
 # A cancelled take put items out of order
 
-**Found by** an independent model tester of the clients (`faults/cancelled_take_reorders_items.py`).
+**Found by** an independent model tester of the clients (`faults/clients/cancelled_take_reorders_items.py`).
 
 **How it showed.** Of three takes, the second was cancelled when its item had come but had not been heard. Callers got items 1, 3 and 2, in Java and Python.
 

@@ -1,6 +1,6 @@
 # Operations that were cancelled before they were sent fired later
 
-- **Found by** an independent model tester of the clients: `faults/cancelled_unsent_puts_fire.py`. Five puts were started and cancelled
+- **Found by** an independent model tester of the clients: `faults/clients/cancelled_unsent_puts_fire.py`. Five puts were started and cancelled
   while the servers were down, and all fired when they returned.
 - **Cause.** `cancel` and `close` only left an operation no time, and a timeout of 0 fires if it can. Takes and repeats did the same.
 - **Fix.** `Puts` and `Takes` have the field `cancelled`, which all three libraries set. The lane offers nothing from such a request on,

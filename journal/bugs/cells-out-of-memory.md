@@ -1,6 +1,6 @@
 # Cells that grew killed the servers
 
-**Found by** an independent model tester of the limits (`faults/cells_out_of_memory.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/cells_out_of_memory.py`).
 
 **How it showed.** 700 variables each held a small value and were then given one of 2 MB. Servers with 512 MB heaps died at about 240.
 

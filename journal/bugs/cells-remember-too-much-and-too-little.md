@@ -4,7 +4,7 @@
 
 ## Too long
 
-**How it showed** (`faults/total_can_never_gain_reader.py`). After one edit of the filter before a `readwrite`, a change that only added a reader was refused for ever.
+**How it showed** (`faults/faithful/total_can_never_gain_reader.py`). After one edit of the filter before a `readwrite`, a change that only added a reader was refused for ever.
 
 **Cause.** The cell is made from its earlier contents, so its mark rightly never lapses. But the rule for a marked holder was made for items, which can be taken first.
 
@@ -16,7 +16,7 @@ to edit what is behind a marked total: give the new way a new port. A port that 
 
 ## Not at all
 
-**How it showed** (`faults/upgraded_cell_skips_transformer.py`). 0.2.0 changed the way into a cell, and a change after the upgrade let its item skip a transformer.
+**How it showed** (`faults/upgrades/upgraded_cell_skips_transformer.py`). 0.2.0 changed the way into a cell, and a change after the upgrade let its item skip a transformer.
 
 **Cause.** 0.2.0 left no marks, and only buffers that still held inherited items were distrusted. Items that had moved on to a second buffer had the same fault.
 

@@ -1,6 +1,6 @@
 # A change doubled a window's credits
 
-**Found by** an independent model tester of the fixes to changes (`faults/change_doubles_window_credits.py`). The fix for
+**Found by** an independent model tester of the fixes to changes (`faults/faithful/change_doubles_window_credits.py`). The fix for
 [change-keeps-old-token-count.md](change-keeps-old-token-count.md) had caused it.
 
 **How it showed.** Three items held all three credits of a window, which was changed to five. Eight credits then existed, and no item could leave.

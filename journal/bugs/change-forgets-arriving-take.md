@@ -1,6 +1,6 @@
 # A request that came during a change did not count
 
-**Found by** an independent model tester of the core (`faults/change_forgets_arriving_take.py`).
+**Found by** an independent model tester of the core (`faults/delayed_or_refused/change_forgets_arriving_take.py`).
 
 **How it showed.** Readers behind a `lossy` sent their takes while the connector stood still for a change. A put came a second later, and its item was lost. A low put passed a high one in the same way, and a saved put fired although its client had closed the connection.
 
@@ -11,7 +11,7 @@ The change ends when that time is over.
 
 **Failed attempt.** At first only steps that rely on an absence were held. A withdrawal that had been turned away still lost its race (`--side closed`).
 
-One second was too short. Beside a silent server, a library that has searched for 2 s tries only once a second, as a second tester showed (`faults/silent_server_delays_return.py`).
+One second was too short. Beside a silent server, a library that has searched for 2 s tries only once a second, as a second tester showed (`faults/delayed_or_refused/silent_server_delays_return.py`).
 
 **Set aside.** Saving the requests in the frozen part: they would come after its contents have been handed on. Waiting for the very clients that were turned away: an idle session is turned away too and never asks, and the new part may be on another shard.
 

@@ -1,7 +1,7 @@
 # A changed ring kept its old number of tokens
 
 An independent model tester of changes and moves found it in 0.2.0. A semaphore that was changed from 3 permits to 1 still admitted 3
-(`faults/change_keeps_old_token_count.py`).
+(`faults/faithful/change_keeps_old_token_count.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A changed ring of cells kept its old number of tokens
 
-**Found by** a review of [the fix for buffers](change-keeps-old-token-count.md) (`faults/change_keeps_tokens_in_cells.py`).
+**Found by** a review of [the fix for buffers](change-keeps-old-token-count.md) (`faults/faithful/change_keeps_tokens_in_cells.py`).
 
 **How it showed.** A semaphore made of `syncfifo1full` still admitted 3 after it was changed to 1 permit.
 

@@ -1,7 +1,7 @@
 # A change elsewhere reset a ring of tokens
 
 An independent model tester of changes and moves found it in 0.2.0. A filter was added behind two sequencers that kept three lanes in order.
-One token went back to its start, and items left out of order from then on (`faults/change_resets_untouched_ring.py`).
+One token went back to its start, and items left out of order from then on (`faults/faithful/change_resets_untouched_ring.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A change that added a join beside held items paired them wrongly
 
-**Found by** an independent model tester of the operator's tools (`faults/change_skews_join.py`).
+**Found by** an independent model tester of the operator's tools (`faults/faithful/change_skews_join.py`).
 
 **How it showed.** A queue held 1 and 2. A change gave it a second queue for each item's tenfold, and joined the two. The reader got `[1,30]` and `[2,40]`. A new window of credits stranded the held items, or deadlocked a full queue.
 An approval that moved from a queue's exit to its entrance let them pass unapproved.

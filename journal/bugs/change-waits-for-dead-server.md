@@ -1,7 +1,7 @@
 # A change waited for a dead server, with its connector stopped
 
 An independent model tester of changes and moves found it in 0.2.0. Soon after a server died, a queue was given `durability: site`, and
-served nothing until the server returned (`faults/change_waits_for_dead_server.py`).
+served nothing until the server returned (`faults/progress/change_waits_for_dead_server.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `check` proved a connector free of deadlock in which nothing could fire
 
-- **Found by** an independent model tester of the language, with `faults/check_says_none_of_dead_connector.py`.
+- **Found by** an independent model tester of the language, with `faults/operations/check_says_none_of_dead_connector.py`.
 - **How it showed.** The verdict was `none` for a filter that asks for a field which the transformer before it never gives, and for a
   deadlocked connector with a spout whose items go nowhere.
 - **Cause.** `Certainty` tried an unknown item for puts, and took it that some item makes every expression succeed. It also counted steps

@@ -1,6 +1,6 @@
 # A low input starves while puts come and go at a remote port
 
-**Found by** an independent model tester of steps across cuts (`faults/churn_at_filter_starves_low.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/churn_at_filter_starves_low.py`).
 
 **How it shows.** 300 routine puts wait at a filter before the high input, 20 ms away, expire and come again. None is urgent, yet low puts wait for up to 15 s.
 

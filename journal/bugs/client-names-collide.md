@@ -1,6 +1,6 @@
 # Names with half a surrogate pair became one
 
-**Found by** an independent model tester of the limits (`faults/client_names_collide.py`).
+**Found by** an independent model tester of the limits (`faults/exactly_once/client_names_collide.py`).
 
 **How it showed.** Two such names were two clients at the leader, and one after a failover or through a follower. Repeats fired twice.
 

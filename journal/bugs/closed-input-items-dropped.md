@@ -1,7 +1,7 @@
 # Items were dropped once their put port had been removed
 
 An independent model tester of changes and moves found it in 0.2.0. A change removed a put port and kept its buffer's 20 items. A plain
-`undeploy`, or a second change, then dropped them (`faults/closed_input_items_dropped.py`).
+`undeploy`, or a second change, then dropped them (`faults/saved/closed_input_items_dropped.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A put fired after its client had closed a long pipeline
 
-**Found by** an independent model tester of the clients (`faults/closed_pipeline_put_fires.py`).
+**Found by** an independent model tester of the clients (`faults/delayed_or_refused/closed_pipeline_put_fires.py`).
 
 **How it showed.** A client pipelined 2,000 HTTP puts at a `sync`, and closed. The first fired 3 s later.
 

@@ -1,6 +1,6 @@
 # A closed put fired after an outage
 
-**Found by** an independent model tester, in a record of clients' requests (`faults/closed_put_fires_after_outage.py`).
+**Found by** an independent model tester, in a record of clients' requests (`faults/delayed_or_refused/closed_put_fires_after_outage.py`).
 
 **How it showed.** A high put's client closed while the shard was down for longer than the put's timeout. A take got the item 20 s later.
 

@@ -1,6 +1,6 @@
 # A cold server kept takes on their way
 
-**Found by** an independent model tester who checked a record of clients' requests (`faults/cold_server_lossy_drops.py`).
+**Found by** an independent model tester who checked a record of clients' requests (`faults/delayed_or_refused/cold_server_lossy_drops.py`).
 
 **How it showed.** Behind the first 100 requests that a ready server forwarded, a `lossy` lost 12 to 48 items, for up to 0.76 s after a take had been sent.
 

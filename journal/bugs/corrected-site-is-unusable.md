@@ -1,6 +1,6 @@
 # A server that was restarted with another `--site` left that site unusable
 
-**Found by** an independent model tester of the operator's tools (`faults/corrected_site_is_unusable.py`).
+**Found by** an independent model tester of the operator's tools (`faults/operations/corrected_site_is_unusable.py`).
 
 **How it showed.** A server first ran with `--site cc`, then with `--site c`. `status` showed it at c, and nothing could be placed at either site.
 

@@ -1,6 +1,6 @@
 # One bad sector over a log's head cost all that followed the snapshot
 
-**Found by** an independent model tester of replication (`faults/covered_sector_damaged.py`).
+**Found by** an independent model tester of replication (`faults/saved/covered_sector_damaged.py`).
 
 **How it showed.** With the first 512 bytes of a segment zeroed, the shard waited, and `recover` dropped ten intact items.
 

@@ -1,6 +1,6 @@
 # A crash while a copy was being remade stopped the shard
 
-**Found by** an independent model tester of replication (`faults/crash_during_replacement.py`).
+**Found by** an independent model tester of replication (`faults/progress/crash_during_replacement.py`).
 
 **How it showed.** One copy's server was dead for good. While its replacement caught up, the leader crashed and restarted with its disk. It waited for the dead server until `recover`.
 

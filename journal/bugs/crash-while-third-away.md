@@ -1,6 +1,6 @@
 # A second crash while the third copy was away stopped the shard
 
-**Found by** an independent model tester who checked recorded histories (`faults/crash_while_third_away.py`). Of its three failing cases, the last is open.
+**Found by** an independent model tester who checked recorded histories (`faults/progress/crash_while_third_away.py`). Of its three failing cases, the last is open.
 
 ## One copy crashes twice: fixed
 

@@ -1,6 +1,6 @@
 # A dead client's request outlived a change
 
-**Found by** an independent model tester (`faults/dead_client_outlives_change.py`). No release has it.
+**Found by** an independent model tester (`faults/delayed_or_refused/dead_client_outlives_change.py`). No release has it.
 
 **How it showed.** A library's client died between a change's redirect and its reconnect. 3 s later its put fired at a `sync`, and its take swallowed a queue's item.
 

@@ -1,6 +1,6 @@
 # The saved requests of a dead asyncio process went on waiting
 
-- **Found by** an independent model tester of the clients: `faults/dead_python_put_fires.py`. A put fired, or a take swallowed an item, 2 s
+- **Found by** an independent model tester of the clients: `faults/delayed_or_refused/dead_python_put_fires.py`. A put fired, or a take swallowed an item, 2 s
   after its process had ended by an exception or Ctrl-C.
 - **Cause.** `asyncio.run` cancels every task as it ends, the library's too. gRPC then cancelled the stream before the socket closed, which a
   server takes for a client that will reconnect.

@@ -1,6 +1,6 @@
 # A deeply nested item stopped its shard for good
 
-- **Found by** an independent model tester of the limits, with `faults/deep_item_stops_shard.py`.
+- **Found by** an independent model tester of the limits, with `faults/isolation/deep_item_stops_shard.py`.
 - **How it showed.** One item, nested 800 deep, reached a transformer. Each leader of the shard threw and gave up the lead, also after a restart.
 - **Cause.** CEL converts a value by recursion, with over a kilobyte of stack a level in code from the quick compiler. The StackOverflowError
   counted as a broken engine, and the item was saved, so each successor met it.

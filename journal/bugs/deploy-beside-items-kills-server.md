@@ -11,7 +11,7 @@ A stage that does not fit beside those is refused after 10 s, with the limit. Be
 
 **Failed attempt.** Counting the request was not enough. Three deploys of 74,000 each fitted, and a server died, probably by holding one's request while it installed another. That is why the loan shrinks too.
 
-**Tests.** `DeployBesideItemsTest`, `WeightTest`; `faults/deploy_beside_items_kills_server.py`, also with `--deploys`, `--channels` and `--items`.
+**Tests.** `DeployBesideItemsTest`, `WeightTest`; `faults/isolation/deploy_beside_items_kills_server.py`, also with `--deploys`, `--channels` and `--items`.
 
 **Cost.** Beside full shards, 256 MB heaps take a chain of about 53,000 syncs, where 0.2.0 deployed one of 95,000. A repeat of a larger deploy is refused too while they are full.
 

@@ -1,6 +1,6 @@
 # A deposed leader of the catalog answered 404
 
-**Found by** an independent model tester of the log (`faults/deposed_catalog_denies_port.py`).
+**Found by** an independent model tester of the log (`faults/operations/deposed_catalog_denies_port.py`).
 
 **How it showed.** The catalog's leader was paused, and the others deployed a queue. As it woke, it told repeats of an acknowledged put that there was no such port.
 

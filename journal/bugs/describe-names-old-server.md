@@ -1,7 +1,7 @@
 # After a move, `describe` named the old server
 
 An independent model tester of the console found it in 0.2.0. The console drew a moved connector on the server that it had left
-(`faults/describe_names_old_server.py`).
+(`faults/operations/describe_names_old_server.py`).
 
 ## Cause
 

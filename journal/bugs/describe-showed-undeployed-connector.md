@@ -1,8 +1,8 @@
 # `describe` showed a connector that had been undeployed
 
-**Found by** `faults/replayed_requests_act.py`, once: after its undeploy, the operator found a connector. A late deploy was suspected, but no replay had got an answer that showed one.
+**Found by** `faults/exactly_once/replayed_requests_act.py`, once: after its undeploy, the operator found a connector. A late deploy was suspected, but no replay had got an answer that showed one.
 
-**Cause.** A server that could not refresh its view of the catalog answered from that view, and from the definition that it had cached. `faults/describe_shows_undeployed_connector.py` shows that with a cut.
+**Cause.** A server that could not refresh its view of the catalog answered from that view, and from the definition that it had cached. `faults/operations/describe_shows_undeployed_connector.py` shows that with a cut.
 The failed run kept no server logs, so this is its likely cause, and not a proven one.
 
 **Fix.** If no shard reports an end of the deployment, the catalog must confirm it. Asking the catalog every time would take the console's picture from a connector that runs on while the catalog is away.

@@ -1,6 +1,6 @@
 # A distant site never got its shard back
 
-**Found by** an independent model tester who checked recorded histories (`faults/distant_site_never_leads.py`).
+**Found by** an independent model tester who checked recorded histories (`faults/progress/distant_site_never_leads.py`).
 
 **How it showed.** With site c 140 ms from the other two, the leader resigned in favour of c again and again, and won the election itself each time.
 

@@ -1,6 +1,6 @@
 # A step in doubt held up all the clients of its port
 
-**Found by** an independent model tester who checked a record of clients' requests (`faults/doubt_blocks_other_clients.py`).
+**Found by** an independent model tester who checked a record of clients' requests (`faults/progress/doubt_blocks_other_clients.py`).
 
 **How it showed.** The shard that decided a step was cut off. A new reader of the step's port, whose item lay in a buffer on the same shard, was refused after 10 s.
 The script first cut one link. Relaying round a broken link hid the bug from it, so it now cuts off a site whose part cannot fail over.

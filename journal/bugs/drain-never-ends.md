@@ -1,6 +1,6 @@
 # `drain` never ended while another machine was away
 
-**Found by** an independent model tester of the operator's tools (`faults/drain_never_ends.py`).
+**Found by** an independent model tester of the operator's tools (`faults/operations/drain_never_ends.py`).
 
 **How it showed.** One copy stayed on the drained server, though its twin on the same machine could take it.
 

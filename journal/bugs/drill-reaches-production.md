@@ -7,4 +7,4 @@
 **Fix.** A server whose folder is a copy, or whose address is new, uses only its seeds until one shows a running server of its cluster. It hands its view to nobody,
 or a server with an empty folder would take the addresses from it, and it sends no client anywhere. `adopt` draws a new id, and erases the addresses of the servers that are missing.
 
-**Tests.** `AdoptTest.aDrillDoesNotReachTheClusterThatItWasCopiedFrom` and `faults/restore_drill_reaches_production.py`.
+**Tests.** `AdoptTest.aDrillDoesNotReachTheClusterThatItWasCopiedFrom` and `faults/operations/restore_drill_reaches_production.py`.

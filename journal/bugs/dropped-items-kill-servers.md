@@ -1,6 +1,6 @@
 # Items that a cut `lossy` dropped stayed on the heap
 
-**Found by** an independent model tester of steps (`faults/dropped_items_kill_servers.py` and `faults/cut_variable_kills_servers.py`).
+**Found by** an independent model tester of steps (`faults/isolation/dropped_items_kill_servers.py` and `faults/isolation/cut_variable_kills_servers.py`).
 
 **How it showed.** Puts of 2 MB to a `lossy` over two sites, with no reader, killed a 512 MB server. So did one value of 1 MB in a `variable` before a cut `lossy`, at each start.
 

@@ -1,6 +1,6 @@
 # A reader that polls eagerly gets almost nothing from a broadcast across sites
 
-**Found by** an independent model tester of the core (`faults/eager_poller_starves_broadcast.py`). Release 0.2.0 has it too.
+**Found by** an independent model tester of the core (`faults/progress/eager_poller_starves_broadcast.py`). Release 0.2.0 has it too.
 
 **How it showed.** `sync(in, x) sync(in, y)`, with the writer 40 ms from both readers. The put and the take at `x` wait all the time. `y` polls with a timeout of 15 ms, again
 within 20 ms of each answer. In 30 s, 1 of 375 takes got an item. With pauses of 0.5 s, all 45 did. A plain `sync` was not affected.

@@ -1,6 +1,6 @@
 # One client's early request stopped a broadcast for everybody
 
-**Found by** an independent model tester of steps across cuts (`faults/early_seq_stalls_lossy.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/early_seq_stalls_lossy.py`).
 
 **How it showed.** A reader behind a `lossy` had take 2 open and had closed take 1. No put completed until take 2 ended. A held high put stopped the low input likewise.
 

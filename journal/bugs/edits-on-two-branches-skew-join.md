@@ -1,6 +1,6 @@
 # Edits on opposite sides of two joined buffers skewed the join
 
-**Found by** an independent model tester of changes (`faults/edits_on_two_branches_skew_join.py`). 0.2.0 has it too.
+**Found by** an independent model tester of changes (`faults/faithful/edits_on_two_branches_skew_join.py`). 0.2.0 has it too.
 
 **How it showed.** Two queues held 1, 2 and 3, and a `binop` joined them. A change put a filter before one and behind the other. The reader got `[2,3]`, and every later pair was wrong.
 

@@ -8,5 +8,5 @@
 
 **Cost.** Only such a step hashes its values. That counts as effort, so it happens beside the loop.
 
-**Test.** `MemoryTest.theCopiesThatSplitBuffersMakeOfAnItemAreOneValue`, and `faults/equal_items_strand_at_barrier.py`. Three tests of the limit in `MemoryTest` used equal values
+**Test.** `MemoryTest.theCopiesThatSplitBuffersMakeOfAnItemAreOneValue`, and `faults/progress/equal_items_strand_at_barrier.py`. Three tests of the limit in `MemoryTest` used equal values
 as different ones. Their values now differ, and their assertions are unchanged.

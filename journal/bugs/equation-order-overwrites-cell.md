@@ -1,6 +1,6 @@
 # The order of two equations decided which cell was overwritten
 
-**Found by** an independent model tester of the clients (`faults/equation_order_overwrites_cell.py`).
+**Found by** an independent model tester of the clients (`faults/faithful/equation_order_overwrites_cell.py`).
 
 **How it showed.** `b = $m', b = $n'` copied the first cell to the second, though it only reads both.
 

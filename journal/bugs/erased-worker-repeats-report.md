@@ -8,7 +8,7 @@ A worker that was away for 10 s lost its name, and put its unanswered reports ag
 | Keep the name, or a tombstone, while it has unread outcomes | Killed workers would leave memory behind. |
 | **A port keeps the next `seq` of its last 256 erased writers** | The size is fixed. `FORGOTTEN` carries the number, and the worker repeats only from there on. Without it, the worker drops what it had sent. |
 
-`faults/erased_worker_repeats_report.py` loses one answer and one request for each library.
+`faults/exactly_once/erased_worker_repeats_report.py` loses one answer and one request for each library.
 
 A gRPC client whose own name had a worker's form also expired, which no promise allowed. `open` now says `ephemeral`, which is saved with the name, and the form
 means nothing to a server. The test is in `BlankClientsTest`.

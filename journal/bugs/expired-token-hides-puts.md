@@ -1,6 +1,6 @@
 # An expired token hid puts that had happened
 
-- **Found by** an independent model tester of the clients: `faults/expired_token_hides_puts.py`. `put` exited with 1, and hundreds more
+- **Found by** an independent model tester of the clients: `faults/exactly_once/expired_token_hides_puts.py`. `put` exited with 1, and hundreds more
   lines than it reported were in the buffer.
 - **Cause.** The error that ended a session went to each unanswered operation as if it were that operation's rejection.
 - **Fix.** In all three clients, an operation that was ever sent fails with `CLOSED`, whose message has the cause, unless the session's own

@@ -1,6 +1,6 @@
 # Writers with timeouts livelocked a cut merger
 
-**Found by** an independent model tester of steps across cuts (`faults/expiring_requests_livelock.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/expiring_requests_livelock.py`).
 
 **How it showed.** 400 writers put with a timeout of 1 s, and again when refused. A take 20 ms away waited up to 4 s, and at 50 ms timed out. Polling readers did the same.
 

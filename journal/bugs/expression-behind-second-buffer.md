@@ -1,6 +1,6 @@
 # A change delivered an item that no form of the connector would deliver
 
-**Found by** an independent model tester of the core (`faults/expression_behind_second_buffer.py`). Release 0.2.0 has it too.
+**Found by** an independent model tester of the core (`faults/faithful/expression_behind_second_buffer.py`). Release 0.2.0 has it too.
 
 **How it showed.** A transformer behind a queue failed on a held item, which stopped the step for both readers. A change added that transformer beside the way in, and moved the first behind a buffer of its own. The other reader then got the item.
 

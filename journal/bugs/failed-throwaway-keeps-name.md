@@ -1,6 +1,6 @@
 # A throwaway writer that a rejection had ended kept its name
 
-**Found by** an independent model tester of the clients (`faults/failed_throwaway_keeps_name.py`). Release 0.2.0 has it too.
+**Found by** an independent model tester of the clients (`faults/clients/failed_throwaway_keeps_name.py`). Release 0.2.0 has it too.
 
 **How it showed.** Jobs pipelined three puts, of which the second was not JSON, and closed their writers. Every name stayed, in all three libraries, until the port refused new clients.
 

@@ -1,6 +1,6 @@
 # A failover erased a take that a round had deferred
 
-**Found by** an independent model tester who checked a record of clients' requests (`faults/failover_erases_waiting_take.py`).
+**Found by** an independent model tester who checked a record of clients' requests (`faults/delayed_or_refused/failover_erases_waiting_take.py`).
 
 **How it showed.** A take waited for 0.12 s at a healthy leader, behind a `lossy`. The leader paused, and an item that was put 5 s later was lost.
 

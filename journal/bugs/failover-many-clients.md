@@ -1,6 +1,6 @@
 # With 6,000 clients on four cores, puts wait tens of seconds after a kill (open)
 
-**Found by** an independent model check of earlier work ([client-failover](../client-failover.md#a-crowd-on-four-cores), `faults/failover_many_clients.py`).
+**Found by** an independent model check of earlier work ([client-failover](../client-failover.md#a-crowd-on-four-cores), `faults/progress/failover_many_clients.py`).
 
 **How it shows.** Three servers and the load generator share four cores, at 10,000 puts a second. One server is killed. The shard is led again at once and most puts
 take a few hundred milliseconds, but the longest wait grows for as long as the load lasts.

@@ -1,6 +1,6 @@
 # In a ring, a step waited for a site that it did not touch
 
-**Found by** an independent model tester who tried to break [the fix for bystanding sites](bystanding-site-blocks-steps.md) (`faults/far_bystander_slows_near_steps.py`).
+**Found by** an independent model tester who tried to break [the fix for bystanding sites](bystanding-site-blocks-steps.md) (`faults/progress/far_bystander_slows_near_steps.py`).
 
 **How it showed.** Three sites send to each other. A put between two that are 2 ms apart took 354 ms if the third was 80 ms away, against 67 to 104 ms with 0.2.0.
 

@@ -1,6 +1,6 @@
 # A far server never got an outcome for a resumed name
 
-**Found by** an independent model tester of the core (`faults/far_forwarder_never_learns_generation.py`).
+**Found by** an independent model tester of the core (`faults/exactly_once/far_forwarder_never_learns_generation.py`).
 
 **How it showed.** With 140 ms between sites, every repeat of a put with a timeout of 0 got `unknown`.
 

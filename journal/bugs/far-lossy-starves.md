@@ -2,7 +2,7 @@
 
 The lease described here has been replaced by [second looks](lossy-misses-earlier-take.md).
 
-**Found by** an independent model tester of steps across cuts (`faults/far_lossy_starves.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/far_lossy_starves.py`).
 
 **How it showed.** While a hub sent 300 items a second to a near site, a put for a `lossy` 70 ms away never completed.
 

@@ -18,4 +18,4 @@
 **Cost.** Near clients wait longer while a far step has its turn: up to 14 round trips in the fan, and more of their steps go through the coordinator. A cold first vote lengthens the waits of the next few rounds.
 Of `StarvationTest`'s first 1,000 seeds, one passes its 5 s both before and after: 833 (5.1 s) before, and 399 (6.5 s) after. The cause in 399 was not traced.
 
-**Test.** `FarStepsTest`, and `faults/far_step_starves_behind_near_ones.py`. `-Drivalry.scale=3` runs `StarvationTest` at up to 450 ms, where 200 seeds pass.
+**Test.** `FarStepsTest`, and `faults/progress/far_step_starves_behind_near_ones.py`. `-Drivalry.scale=3` runs `StarvationTest` at up to 450 ms, where 200 seeds pass.

@@ -1,6 +1,6 @@
 # A fast clock let a younger saved writer go first
 
-**Found by** an independent model tester of the core (`faults/fast_clock_reorders_writers.py`).
+**Found by** an independent model tester of the core (`faults/progress/fast_clock_reorders_writers.py`).
 
 **How it showed.** A server restarted with its clock a minute ahead, and led again. Its saved put passed one on another shard that was 5 s older.
 

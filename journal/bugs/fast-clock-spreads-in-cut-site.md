@@ -1,6 +1,6 @@
 # A fast clock spreads in a cut-off site
 
-**Found by** an independent model tester of recent fixes (`faults/fast_clock_spreads_in_cut_site.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
+**Found by** an independent model tester of recent fixes (`faults/progress/fast_clock_spreads_in_cut_site.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
 
 **How it shows.** A cut-off site's three servers restart, and the first has its clock a minute ahead. A leader with a right clock then lets its saved put pass one at another site that is 5 s older.
 

@@ -1,6 +1,6 @@
 # Figures that misled
 
-**Found by** model testers of the console and the metrics. `faults/figures_mislead.py`, `dead_letters_blur_buffer_metrics.py` and
+**Found by** model testers of the console and the metrics. `faults/operations/figures_mislead.py`, `dead_letters_blur_buffer_metrics.py` and
 `full_port_goes_unreported.py` show them.
 
 | What showed | Cause | Fix |

@@ -1,6 +1,6 @@
 # Filters misjudged a computed -0.0 or NaN
 
-- **Found by** an independent model tester of the clients and connectors, with `faults/filter_misjudges_zero_and_nan.py`. A tester of the
+- **Found by** an independent model tester of the clients and connectors, with `faults/faithful/filter_misjudges_zero_and_nan.py`. A tester of the
   language had seen three like cases: `9007199254740993 == 9007199254740992.0`, texts ordered by UTF-16 unit, and `double("1d")`.
 - **How it showed.** `-value.debt >= 0` dropped a debt of 0.0, and `0.0 / 0.0 > 1` held.
 - **Cause.** The library compares an int with a double through `Double.compare`. We had worked round that only for an item's own -0.0.

@@ -1,6 +1,6 @@
 # A filtered broadcast stays slow after one short round
 
-**Found by** an independent model tester who tried to break [optional takes](polling-readers-stall-filtered-broadcast.md), which caused it (`faults/filtered_broadcast_stays_slow.py`).
+**Found by** an independent model tester who tried to break [optional takes](polling-readers-stall-filtered-broadcast.md), which caused it (`faults/progress/filtered_broadcast_stays_slow.py`).
 
 **How it shows.** With no fault, subscribers 20 ms away, each behind a `lossy` and a `filter`, get 7 items a second of 55. 0.2.0 gives them all.
 

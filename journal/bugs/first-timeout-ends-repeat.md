@@ -1,6 +1,6 @@
 # The first copy's timeout refused a repeat
 
-**Found by** an independent model tester of steps (`faults/first_timeout_ends_repeat.py`).
+**Found by** an independent model tester of steps (`faults/delayed_or_refused/first_timeout_ends_repeat.py`).
 
 **How it showed.** A take with 3 s was repeated after 2 s with 30 s, and both were refused a second later.
 

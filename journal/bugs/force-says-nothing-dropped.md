@@ -1,6 +1,6 @@
 # `undeploy --force` said that it had dropped nothing
 
-**Found by** an independent model tester of the operator's tools (`faults/force_says_nothing_dropped.py`).
+**Found by** an independent model tester of the operator's tools (`faults/operations/force_says_nothing_dropped.py`).
 
 **How it showed.** The catalog's leader died during the undeploy. The command reported 0, and five items were gone.
 

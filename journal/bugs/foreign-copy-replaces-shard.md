@@ -1,6 +1,6 @@
 # A folder from another cluster overwrote a shard
 
-**How it showed.** One server got `groups/shard-N` from a younger cluster with the same server ids (`faults/foreign_copy_replaces_shard.py`). It overwrote both intact copies.
+**How it showed.** One server got `groups/shard-N` from a younger cluster with the same server ids (`faults/no_silent_loss/foreign_copy_replaces_shard.py`). It overwrote both intact copies.
 
 **Cause.** Only the server's view named its cluster. The copy's dated term was the latest, so it was elected.
 

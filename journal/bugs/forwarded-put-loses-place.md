@@ -1,6 +1,6 @@
 # A forwarded put lost its place
 
-**Found by** an independent model tester who checked a record of clients' requests (`faults/forwarded_put_loses_place.py`).
+**Found by** an independent model tester who checked a record of clients' requests (`faults/progress/forwarded_put_loses_place.py`).
 
 **How it showed.** Puts that waited through a follower went behind younger ones after that follower had paused.
 

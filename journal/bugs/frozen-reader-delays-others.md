@@ -1,6 +1,6 @@
 # One frozen reader delayed another connector's reader
 
-**Found by** an independent model tester of the limits (`faults/frozen_reader_delays_others.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/frozen_reader_delays_others.py`).
 
 **How it showed.** A stopped process had 200 streams, each with a 2 MB item due. A reader elsewhere waited 18 s for 100 KB.
 

@@ -1,7 +1,7 @@
 # Giving up a stuck deploy forgot outcomes
 
 An independent model tester of changes and moves found it in 0.2.0. One part of a deploy served while another could not be installed.
-`undeploy --force` erased its outcomes, and a repeated put fired again (`faults/given_up_deploy_forgets_outcomes.py`).
+`undeploy --force` erased its outcomes, and a repeated put fired again (`faults/exactly_once/given_up_deploy_forgets_outcomes.py`).
 
 ## Cause
 

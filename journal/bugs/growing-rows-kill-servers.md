@@ -1,6 +1,6 @@
 # Groups and jobs grew until the servers died
 
-- **Found by** an independent model checker: `faults/growing_rows_kill_servers.py`. A heap of 256 MB ran out at about the 240th put of 1 MB, in three ways.
+- **Found by** an independent model checker: `faults/isolation/growing_rows_kill_servers.py`. A heap of 256 MB ran out at about the 240th put of 1 MB, in three ways.
 - **Cause.** A table without memory began no group or job, but let those that it had grow without bound, since they must grow before they can leave.
 - **Fix.** That ends when the pool holds twice its limit. Then only a partner that completes its group gets in, and a job is not offered while
   its result might have to wait in its row for a reader. Twice lets a full `join` of three inputs take all its second items, if they are like the first.

@@ -6,8 +6,8 @@ This is about the ordered futures of 0.3.0, which [plain futures](../plain-futur
 
 | How it showed | Cause | Fix | Test in `CallersTest` |
 |---|---|---|---|
-| A handler waited for `allOf` of two later takes, and the first of those had a handler that waited for it (`faults/handler_waits_for_waiting_handler.py`). | The search for a wait went on only from a session's latest handler. | Any handler holds up the stages of its own answer. | `aHandlerOutOfTurnMayWaitForTheOneThatWaitsForItsBatch` |
-| A reader's handler waited for a stage after `allOf` of two puts, and that stage joined the reader's next take (`faults/handlers_wait_through_all_of_stage.py`). | The stage is a plain future, and the JDK undoes the link to it before running it. | While a handler waits for a future that is not the library's, each answer notes what depends on it before it completes. | `orForAStageThatFollowsACombination` |
+| A handler waited for `allOf` of two later takes, and the first of those had a handler that waited for it (`faults/clients/handler_waits_for_waiting_handler.py`). | The search for a wait went on only from a session's latest handler. | Any handler holds up the stages of its own answer. | `aHandlerOutOfTurnMayWaitForTheOneThatWaitsForItsBatch` |
+| A reader's handler waited for a stage after `allOf` of two puts, and that stage joined the reader's next take (`faults/clients/handlers_wait_through_all_of_stage.py`). | The stage is a plain future, and the JDK undoes the link to it before running it. | While a handler waits for a future that is not the library's, each answer notes what depends on it before it completes. | `orForAStageThatFollowsACombination` |
 
 **Cost.** During such a wait, an answer reads up to 128 links with `Unsafe`. A stage that already runs on another thread also counts as held up by its answer's handler.
 

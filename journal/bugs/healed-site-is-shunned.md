@@ -1,6 +1,6 @@
 # Two intact sites refused each other
 
-**Found by** an independent model tester of replication (`faults/healed_site_is_shunned.py`).
+**Found by** an independent model tester of replication (`faults/progress/healed_site_is_shunned.py`).
 
 **How it showed.** Four servers, at sites a, b, c and a. Site c was cut off for 4 s. Then site a was lost and c came back. The copies at b and c had never
 restarted and reached each other, and no shard had a leader until a returned.
@@ -12,7 +12,7 @@ Only those two could free it, and one failure took both.
 leaves no majority anyway.
 
 **Cost.** In exactly that layout, b has no witness while c is away. If b's server then *crashes*, its shards wait for c, where they used to go on
-(`faults/restart_while_site_is_cut.py --servers 4 --fault kill`). A planned restart still works, and so does a crash if b has a second machine.
+(`faults/progress/restart_while_site_is_cut.py --servers 4 --fault kill`). A planned restart still works, and so does a crash if b has a second machine.
 A [later fix](restart-while-site-is-cut.md) covers a crash of b's process, so the rest of this page is about a crash of its machine.
 
 No protocol can serve in both cases. Take these two histories, which both begin with c cut off:

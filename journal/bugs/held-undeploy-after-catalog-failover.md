@@ -1,6 +1,6 @@
 # A held `undeploy` acted after a failover of the catalog
 
-**Found by** an independent model tester who tried to break [the first fix](late-undeploy-drops-items.md) (`faults/held_undeploy_after_catalog_failover.py`).
+**Found by** an independent model tester who tried to break [the first fix](late-undeploy-drops-items.md) (`faults/operations/held_undeploy_after_catalog_failover.py`).
 
 **How it showed.** A paused server woke with an HTTP `undeploy --force`. The leader turned it away, the server tried again, the leader stopped, and its
 successor let the call in. 20 of 20 items were lost.

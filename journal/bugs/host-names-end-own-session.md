@@ -1,6 +1,6 @@
 # A session ended itself
 
-**Found by** an independent model tester of the clients (`faults/host_names_end_own_session.py`).
+**Found by** an independent model tester of the clients (`faults/clients/host_names_end_own_session.py`).
 
 **How it showed.** With servers listed as `localhost` and 40 ms away, nearly every named session failed with SUPERSEDED.
 

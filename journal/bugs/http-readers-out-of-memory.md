@@ -1,6 +1,6 @@
 # One put to many HTTP readers killed their server
 
-**Found by** an independent model tester of the limits (`faults/http_readers_out_of_memory.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/http_readers_out_of_memory.py`).
 
 **How it showed.** 1,000 takes waited at a replicator, and one put of 2 MB reached them all.
 

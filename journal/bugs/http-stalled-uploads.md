@@ -1,6 +1,6 @@
 # Stalled uploads made a server refuse other puts
 
-**Found by** an independent model tester (`faults/http_stalled_uploads.py`).
+**Found by** an independent model tester (`faults/isolation/http_stalled_uploads.py`).
 
 **How it showed.** Sixty clients vanished in the middle of 2 MB uploads. Every put over 4 KiB then got 429 for five minutes.
 

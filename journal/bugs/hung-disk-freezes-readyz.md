@@ -15,6 +15,6 @@
 | Starting, closing and deleting copies | Left. They need the disk. |
 | `catalog_version`, and the connectors' size in `Commons` | Left. The saved view is as old, and the copies install nothing meanwhile. |
 
-**Tests.** `UnfitDiskTest.aServerWhoseDiskHangs…`; `faults/hung_disk_freezes_readyz.py`.
+**Tests.** `UnfitDiskTest.aServerWhoseDiskHangs…`; `faults/operations/hung_disk_freezes_readyz.py`.
 
 **Cost.** Each `/readyz` looks at the server's few copies.

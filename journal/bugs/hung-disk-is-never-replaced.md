@@ -1,6 +1,6 @@
 # A disk that hung was never replaced
 
-**Found by** an independent model tester of replication (`faults/hung_disk_is_never_replaced.py`).
+**Found by** an independent model tester of replication (`faults/saved/hung_disk_is_never_replaced.py`).
 
 **How it showed.** A frozen volume left its server `active` for good, and its shards one failure from stopping.
 

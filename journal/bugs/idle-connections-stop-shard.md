@@ -1,6 +1,6 @@
 # Idle connections stopped a shard
 
-**Found by** an independent model tester of the whole product, as a lead (`faults/idle_connections_stop_shard.py`).
+**Found by** an independent model tester of the whole product, as a lead (`faults/isolation/idle_connections_stop_shard.py`).
 
 **How it showed.** With a limit of 1,024 open files, a client that leaked HTTP connections stopped the shard until they closed.
 

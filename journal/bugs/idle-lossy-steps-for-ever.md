@@ -1,6 +1,6 @@
 # A `variable` before a `lossy` stepped for ever
 
-**Found by** independent model testers of the language and of steps across cuts (`faults/idle_lossy_steps_for_ever.py`).
+**Found by** independent model testers of the language and of steps across cuts (`faults/isolation/idle_lossy_steps_for_ever.py`).
 
 **How it showed.** After one put, `variable(in, v) lossy(v, out)` ran and logged thousands of steps a second with no request.
 

@@ -2,8 +2,8 @@
 
 **Found by** an independent model tester of [the fix for replaced sessions](replaced-session-outlives-tombstone.md), which caused it.
 
-**How it showed.** A program opened and closed 66,000 named writers, and put nothing. The port then refused every new client (`faults/idle_names_fill_port.py`).
-A throwaway name also stayed if its opening was cancelled (`faults/cancelled_opening_keeps_name.py`).
+**How it showed.** A program opened and closed 66,000 named writers, and put nothing. The port then refused every new client (`faults/clients/idle_names_fill_port.py`).
+A throwaway name also stayed if its opening was cancelled (`faults/clients/cancelled_opening_keeps_name.py`).
 
 **Cause.** A stream pins its name's ledger, so that a replaced session can be told from an idle one. A library ends a stream in the same way whether it closes or moves on,
 so the pin outlived a close. A session that was closed before it heard `opened` sent nothing, though the port might have pinned its name.
@@ -18,7 +18,7 @@ may be trying the same name again. The withdrawal of an HTTP request, and a resu
 called off after it reached the leader. So does that of a 0.2.0 library's session that keeps its outcomes or has reconnected.
 
 **Tests.** `GenerationsTest.anUnusedNameStaysUntilTheLastOfItsSessionsHasLeft` and `aReplacedSessionStaysOutWhenItsReplacementHasLeft`, and `SessionTest.aSessionThatIsClosedUnusedLeavesItsName`
-and the one after it, fail without the fix. `faults/closed_session_keeps_name.py` covers each library. `ReusedNamesTest.aNameThatHasSettledNothingCanBeErased` relied on a closed
+and the one after it, fail without the fix. `faults/clients/closed_session_keeps_name.py` covers each library. `ReusedNamesTest.aNameThatHasSettledNothingCanBeErased` relied on a closed
 session's name staying. It now leaves the session open, under the same assertions.
 
 | Set aside | Why |

@@ -1,6 +1,6 @@
 # One `inspect` killed two servers
 
-- **Found by** an independent model tester of the limits, with `faults/inspect_kills_servers.py`.
+- **Found by** an independent model tester of the limits, with `faults/isolation/inspect_kills_servers.py`.
 - **How it showed.** One item of 900 KB waited in 1,000 buffers. `inspect` ran one or two servers out of memory.
 - **Cause.** It asked for the items of all buffers at once, and only each buffer's answer had a bound.
 - **Fix.** `ItemCensus` asks in waves of 4 MiB, sized by what the buffers said they hold, and each question carries its bound. It stops once

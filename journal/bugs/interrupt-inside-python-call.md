@@ -1,6 +1,6 @@
 # An interrupt inside a blocking Python call lost an item, or crippled the session
 
-**Found by** an independent model tester of the clients (`faults/interrupt_inside_python_call.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/interrupt_inside_python_call.py`).
 
 **How it showed.** A signal handler raised while the library's call was running, not waiting. Iterating lost 13 items in 92 interrupts. `take` lost 7 in about 15,000, and
 left sessions that gave nothing or crawled. Writers crawled too.

@@ -1,6 +1,6 @@
 # An opening that was given up ended the session of its retry
 
-**Found by** an independent model tester of the clients, in Java and Python (`faults/interrupted_open_ends_retry.py`). The developer of the fix showed it with `readerAsync(…).orTimeout` and in TypeScript.
+**Found by** an independent model tester of the clients, in Java and Python (`faults/clients/interrupted_open_ends_retry.py`). The developer of the fix showed it with `readerAsync(…).orTimeout` and in TypeScript.
 
 **How it showed.** During an outage a service gave up opening a name, and opened it again. When the server returned, about half of the retries ended with `SUPERSEDED`.
 

@@ -1,6 +1,6 @@
 # An abandoned take swallowed an item
 
-- **Found by** an independent model tester of the clients: `faults/interrupted_take_loses_item.py`. After an interrupt, a cancel or
+- **Found by** an independent model tester of the clients: `faults/exactly_once/interrupted_take_loses_item.py`. After an interrupt, a cancel or
   `orTimeout` of its future, or a Python signal handler that raised, the take went on and nobody heard its item. The ledger loop then
   skipped that `seq` for good.
 - **Cause.** A take belonged to the caller that started it, and was handed on only after `Unknown`.

@@ -1,6 +1,6 @@
 # Introductions pushed a failover past 2 s
 
-**Found by** an independent model tester of the fixes for order (`faults/introductions_delay_failover.py`). [Introductions](new-leader-passes-older-writers.md) caused it, and no release has it.
+**Found by** an independent model tester of the fixes for order (`faults/progress/introductions_delay_failover.py`). [Introductions](new-leader-passes-older-writers.md) caused it, and no release has it.
 
 **How it showed.** At round trips of 200 to 260 ms, 4 of 11 failovers after a pause took 2.01 to 2.40 s, for a step within one shard.
 

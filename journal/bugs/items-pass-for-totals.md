@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of changes, who attacked [the rule for totals](cells-remember-too-much-and-too-little.md) and [the one for a cell's own rules](moved-check-skips-holder.md).
 
-**How it showed** (`faults/counted_items_pass_for_totals.py`, `faults/threshold_can_never_change.py`).
+**How it showed** (`faults/faithful/counted_items_pass_for_totals.py`, `faults/faithful/threshold_can_never_change.py`).
 - A record waited behind a meter, or behind a `binop` with a credit. One change masked it at the front and added a port, which got the card number.
 - A `* 10` moved across a cell that had a count or a second cell beside it, and the reader got 7 or 700 for 70.
 - The threshold in `enough(a, $last)` could never be edited, since it counted for both sides of a cell that no rule empties.

@@ -10,4 +10,4 @@ This is about the ordered futures of 0.3.0, which [plain futures](../plain-futur
 
 **Why it stays.** To let the second go is to have two handlers waiting for the lock, which they get in either order. That is the loss that the fix ended, and a hang is the lesser harm.
 
-**Test.** `faults/joined_batch_under_lock.py` is expected to fail.
+**Test.** `faults/clients/joined_batch_under_lock.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A waiting join stalled two queues
 
-**Found by** an independent model tester of the fixes for starvation (`faults/kept_buffer_stalls_its_reader.py`). [The fix for near steps](near-step-starves-behind-far-ones.md) caused it, and no release has it.
+**Found by** an independent model tester of the fixes for starvation (`faults/progress/kept_buffer_stalls_its_reader.py`). [The fix for near steps](near-step-starves-behind-far-ones.md) caused it, and no release has it.
 
 **How it showed.** With no fault and no distance, one client passed items through two queues in turn while a take waited for an item of both. The queues fell from 65 items a second to 3,
 and 24 of 32 takes with a timeout of 200 ms were refused beside their item. The simulator showed the same on the writing side, and for a join that crosses shards.

@@ -1,6 +1,6 @@
 # A writer that asked for its kept outcomes left its unused name behind
 
-**Found by** an independent model tester of the clients (`faults/kept_outcomes_keeps_name.py`). [Pins](replaced-session-outlives-tombstone.md) caused it, and no release has it.
+**Found by** an independent model tester of the clients (`faults/clients/kept_outcomes_keeps_name.py`). [Pins](replaced-session-outlives-tombstone.md) caused it, and no release has it.
 
 **How it showed.** Jobs opened a writer, read its kept outcomes, had nothing to put, and closed. Every name stayed, in all three libraries, and counted against the port's 65,536.
 

@@ -7,4 +7,4 @@ From 15 MB on, `backup` itself failed, on the JSON library's default limit for a
 The bound is now 32 MiB, and only a request's size limits its strings. The files were always whole, so earlier backups can now be restored.
 A cluster with 256 MB heaps still takes no chunk of over about 19 MB, which only larger heaps can write.
 
-`faults/large_chunks_stop_restore.py` shows both. The other tests of backups had small heaps, on which chunks do not grow.
+`faults/saved/large_chunks_stop_restore.py` shows both. The other tests of backups had small heaps, on which chunks do not grow.

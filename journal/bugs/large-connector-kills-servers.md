@@ -1,6 +1,6 @@
 # Wide connectors killed the servers
 
-**Found by** independent model testers of the limits and across areas (`faults/large_connector_kills_servers.py`).
+**Found by** independent model testers of the limits and across areas (`faults/isolation/large_connector_kills_servers.py`).
 
 **How it showed.** A few connectors of 20,000 queues killed servers with 512 MB heaps, and again at each start.
 

@@ -1,6 +1,6 @@
 # A large put to a connector with a `lossy` stalled its neighbours' steps across shards
 
-**Found by** an independent model tester of the inbox's fixes. Only the name of its script was kept, and `faults/large_put_at_lossy_stalls_frames.py` was written anew from that.
+**Found by** an independent model tester of the inbox's fixes. Only the name of its script was kept, and `faults/isolation/large_put_at_lossy_stalls_frames.py` was written anew from that.
 [Letting frames follow such requests](lossy-passes-take-in-backlog.md) caused it. Commit 36974966 does not have it.
 
 **How it showed.** 220 connectors kept a shard busy with puts of 100 KB, and one with a `lossy` got puts of 2 MB. A third connector's steps across that shard took 12 to 18 s in place of 0.6 s.

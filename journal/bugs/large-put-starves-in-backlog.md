@@ -1,6 +1,6 @@
 # A large put starved while other connectors kept its shard busy
 
-**Found by** an independent model tester of the core (`faults/large_put_starves_in_backlog.py`). [The inbox's turns](cancel-flood-stalls-neighbour.md) caused it, and no release had it.
+**Found by** an independent model tester of the core (`faults/isolation/large_put_starves_in_backlog.py`). [The inbox's turns](cancel-flood-stalls-neighbour.md) caused it, and no release had it.
 
 **How it showed.** Beside 220 connectors that each put 100 KB at a time, a put of 1 MB waited for the whole 20 s of load. Admin orders waited behind it.
 

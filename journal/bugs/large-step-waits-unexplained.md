@@ -1,6 +1,6 @@
 # A step that was too large waited, and `why` gave a wrong reason
 
-**Found by** an independent model tester of the memory fixes (`faults/large_step_waits_unexplained.py`). It came with [the limit on a step's results](stored-item-fans-kill-servers.md).
+**Found by** an independent model tester of the memory fixes (`faults/operations/large_step_waits_unexplained.py`). It came with [the limit on a step's results](stored-item-fans-kill-servers.md).
 
 **How it showed.** A stored 1 MB item went to 30 transformers, on 512 MB heaps. The takes waited, and `why` blamed costly expressions. They went on waiting when the shard's share grew.
 
@@ -12,6 +12,6 @@ When the limit grows, every region runs, and one with notes searches afresh. The
 
 **The same mistake elsewhere.** The search behind `why` kept its results without a shelf, so many questions at once could fill the heap. It takes one now.
 
-**Tests.** `MemoryTest.aStepThatIsTooLargeIsExplainedAndFiresOnceItFits`, `HeapShareTest`. `faults/large_steps_at_once.py` has every shard take the largest steps at once.
+**Tests.** `MemoryTest.aStepThatIsTooLargeIsExplainedAndFiresOnceItFits`, `HeapShareTest`. `faults/isolation/large_steps_at_once.py` has every shard take the largest steps at once.
 
 **Cost.** Heaps of under 1 GiB still allow less than 64 MiB. A step is in memory as its values and as its record, on each of a server's three copies at once.

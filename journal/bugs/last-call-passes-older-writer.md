@@ -1,6 +1,6 @@
 # The last call passes an older writer
 
-**Found by** an independent model tester who tried to break [the last call](short-timeouts-across-a-cut.md), which caused it (`faults/last_call_passes_older_writer.py`).
+**Found by** an independent model tester who tried to break [the last call](short-timeouts-across-a-cut.md), which caused it (`faults/progress/last_call_passes_older_writer.py`).
 
 **How it shows.** Two writers and their reader share a shard, and a broadcast crosses a cut elsewhere in the region. 13 of 60 takes went to a put with a timeout of 0, though an older put waited.
 

@@ -1,6 +1,6 @@
 # A lone server dropped a damaged last write, and was healthy
 
-**Found by** an independent model tester of the whole product (`faults/last_write_damaged.py`).
+**Found by** an independent model tester of the whole product (`faults/no_silent_loss/last_write_damaged.py`).
 
 **How it showed.** A bit flipped in the last acknowledged item after a clean stop. The server served 19 of 20 items.
 

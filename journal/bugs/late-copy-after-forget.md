@@ -1,6 +1,6 @@
 # A put fired again after `forget`
 
-**Found by** an independent model tester (`faults/late_copy_after_forget.py`).
+**Found by** an independent model tester (`faults/exactly_once/late_copy_after_forget.py`).
 
 **How it showed.** A put went to a paused server, was repeated elsewhere, and its name was erased. The server woke, and the item arrived twice.
 

@@ -1,6 +1,6 @@
 # One `undeploy --force` acted twice
 
-**Found by** an independent model tester of changes and moves (`faults/late_undeploy_drops_items.py`).
+**Found by** an independent model tester of changes and moves (`faults/operations/late_undeploy_drops_items.py`).
 
 **How it showed.** The command's first server was paused, and it repeated itself at another. The name was deployed again and given 20 items. The server
 woke and undeployed it again. A `deploy` undid a later one in the same way.

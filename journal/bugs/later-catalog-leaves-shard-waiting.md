@@ -2,7 +2,7 @@
 
 **Open.** One of its two causes, which could lose items, is fixed for the most part.
 
-**Found by** an independent model reviewer, in four runs of `faults/restored_catalog_deletes_copies.py --way grow`.
+**Found by** an independent model reviewer, in four runs of `faults/no_silent_loss/restored_catalog_deletes_copies.py --way grow`.
 
 **How it showed.** In one run, on overloaded cores, the queue's shard had no leader in time and gave 0 of 10 items. Its logs were lost. In the other three all items came, but `status` was still unhealthy 18 s after the later catalog was put back.
 

@@ -1,6 +1,6 @@
 # A later catalog that was put back never reached a running server
 
-**Found by** an independent model tester of the restore fixes (`faults/later_catalog_misses_server.py`).
+**Found by** an independent model tester of the restore fixes (`faults/no_silent_loss/later_catalog_misses_server.py`).
 
 **How it showed.** Monday's catalog had been put back, and `status` asked for a later one. Tuesday's was put back on the catalog's servers. A fourth server went on answering 404 for Tuesday's connector.
 

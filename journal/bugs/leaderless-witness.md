@@ -1,7 +1,7 @@
 # A rolled-back shard served while its witness had no leader
 
 **What went wrong.** Only a neighbour's engine told a shard that it had been rolled back. If that neighbour had no leader or was stopped, the shard served after 2 or 10 s, although a server within reach knew better.
-And only the first leader after a restart made the check, so its successor served unchecked if it died meanwhile. `faults/leaderless_witness_goes_unheard.py` shows both.
+And only the first leader after a restart made the check, so its successor served unchecked if it died meanwhile. `faults/no_silent_loss/leaderless_witness_goes_unheard.py` shows both.
 
 | Option | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A missing locale made two names one
 
-**Found by** an independent model reviewer (`faults/locale_garbles_client_names.py`).
+**Found by** an independent model reviewer (`faults/exactly_once/locale_garbles_client_names.py`).
 
 **How it showed.** With `LANG` naming a locale that is not installed, `--client kran-ö` and `kran-ü` were one client, and a put was lost.
 

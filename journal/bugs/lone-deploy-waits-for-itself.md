@@ -9,7 +9,7 @@
 **Fix.** `Commons.keepRequest` counts a request against clients, as before, but not against deploys' stages. `Workroom` bounds the requests. The deploy's own body and
 connection would have left a narrow range of sizes with the same fault, so a stage also overlooks other uses while they are within a tenth of the heap and 1 MiB.
 
-**Tests.** `CommonsTest.aLoneDeployWaits…`; `faults/lone_deploy_waits_for_itself.py`, also with `--again`.
+**Tests.** `CommonsTest.aLoneDeployWaits…`; `faults/isolation/lone_deploy_waits_for_itself.py`, also with `--again`.
 
 **Not chosen.** Refusing a deploy by the sum would have turned away connectors that 0.2.0 deploys. The two figures are peaks of different moments.
 

@@ -12,4 +12,4 @@ missed, so the wait trebles until votes fit. A silent fragment teaches nothing, 
 **Cost.** The first step on such a route loses a round or more, also after a change of leader. For 36 s after a participant's disk has stalled, a round waits 9 s for it,
 and each further stall in that time trebles both. Its reserved room is released as early as before.
 
-**Test.** `SlowVotesTest`, and `faults/long_region_never_steps.py`.
+**Test.** `SlowVotesTest`, and `faults/progress/long_region_never_steps.py`.

@@ -19,4 +19,4 @@ because of what it gives to its ends (`ShelvesTest`).
 
 **Cost.** Results may take a sixteenth of the heap more.
 
-**Test.** `JobsTest.longSearchesWithTheLargestResultsLeaveAShelfToOthers`, and `faults/long_search_keeps_shelf.py`.
+**Test.** `JobsTest.longSearchesWithTheLargestResultsLeaveAShelfToOthers`, and `faults/isolation/long_search_keeps_shelf.py`.

@@ -1,6 +1,6 @@
 # Younger writers and readers passed older ones
 
-**Found by** two independent model testers, of the language and of steps across cuts (`faults/longest_waiting_overtaken.py`). The third case was found by `StarvationTest`.
+**Found by** two independent model testers, of the language and of steps across cuts (`faults/progress/longest_waiting_overtaken.py`). The third case was found by `StarvationTest`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,7 +1,7 @@
 # A step missed an earlier take and served a later one
 
 **Found by** an independent model check of unreleased work, as its finding 31, and by an independent model tester who checked a record of clients'
-requests (`faults/lossy_misses_earlier_take.py`).
+requests (`faults/faithful/lossy_misses_earlier_take.py`).
 
 **How it showed.** In `lossy(in, x) lossy(in, y)` over three shards, a put's share reached x before x's take, and reached y, which was far or paused, after a
 take that was sent later. y got the item and x did not. Three relatives were found by reading: a low item passed a high put and reached a newer take; a

@@ -1,6 +1,6 @@
 # A cut `lossy` lost items past a take that waited in its leader's inbox
 
-**Found by** an independent model tester of the core (`faults/lossy_passes_take_in_backlog.py`). [The inbox's turns](cancel-flood-stalls-neighbour.md) caused it, and no release had it.
+**Found by** an independent model tester of the core (`faults/delayed_or_refused/lossy_passes_take_in_backlog.py`). [The inbox's turns](cancel-flood-stalls-neighbour.md) caused it, and no release had it.
 
 **How it showed.** Another port of the connector was flooded with takes. Items that were put up to 25 s after a take at the `lossy` were lost.
 

@@ -8,5 +8,5 @@ It had not if its search had moved to another thread, which a pause of the proce
 
 **Fix.** Such a take now gets the same question as any other request: could a step serve it? `LatePartnersTest` holds the search back, and fails without that.
 
-**What remained,** until [timeouts awaited a verdict](../timeouts-await-a-verdict.md). Within one fragment, a request that has timed out waits only 100 ms for a search (`faults/timeout_ends_long_search.py`). Waiting for the verdict is not enough there.
+**What remained,** until [timeouts awaited a verdict](../timeouts-await-a-verdict.md). Within one fragment, a request that has timed out waits only 100 ms for a search (`faults/progress/timeout_ends_long_search.py`). Waiting for the verdict is not enough there.
 HTTP answers `unknown` after 750 ms, and a search is cancelled when its requests have gone, so a repeat might never get an outcome.

@@ -1,6 +1,6 @@
 # Deploying again did not bring a lost definition back
 
-**Found by** an independent model tester of the operator's tools (`faults/lost_definition_stays_lost.py`).
+**Found by** an independent model tester of the operator's tools (`faults/operations/lost_definition_stays_lost.py`).
 
 **How it showed.** After a restore of the catalog, the same file was "unchanged", and the connector still could not be described or moved.
 

@@ -1,7 +1,7 @@
 # A held put fired after `forget`, in three more ways
 
 **Found by** a model developer, by reading [the last fix](held-put-outlives-tombstone.md). The second and third came up while the first was being fixed.
-An independent model tester of the clients showed the first on real servers (`faults/old_erasure_dates_tombstones.py`).
+An independent model tester of the clients showed the first on real servers (`faults/upgrades/old_erasure_dates_tombstones.py`).
 
 **How it showed.** In unit tests. A put was held, its name was erased, and 1,024 later tombstones pushed that one out. The put was then let in.
 

@@ -1,6 +1,6 @@
 # Two intact copies refuse each other when the partner and the witness are both down
 
-**Found by** an independent model tester of the core (`faults/lost_witness_shuts_out_third.py`). It is open.
+**Found by** an independent model tester of the core (`faults/progress/lost_witness_shuts_out_third.py`). It is open.
 
 **How it shows.** One copy pauses for 4 s. A second copy's server and a fourth server die together, and the first wakes. The two copies that are left have no leader until either dead server starts.
 

@@ -1,6 +1,6 @@
 # A low item passed a saved high one from the same port
 
-**Found by** an independent model tester of steps across cuts (`faults/low_passes_high_on_shared_port.py`).
+**Found by** an independent model tester of steps across cuts (`faults/delayed_or_refused/low_passes_high_on_shared_port.py`).
 
 **How it showed.** Two filters split one port into the inputs of a `prioritymerger` at another site. A take got a routine item while an urgent one
 was saved and its offer on the way.

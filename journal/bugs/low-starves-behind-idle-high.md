@@ -1,6 +1,6 @@
 # A low input starved though the high one had nothing
 
-**Found by** an independent model tester of steps across cuts (`faults/low_starves_behind_idle_high.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/low_starves_behind_idle_high.py`).
 
 **How it showed.** A port fed the high input through a filter, and a distant reader with all other items. While those flowed, low puts timed out.
 

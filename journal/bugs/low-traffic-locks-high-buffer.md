@@ -1,6 +1,6 @@
 # Low traffic locked a writer out of the high input's empty buffer
 
-**Found by** an independent model tester of steps across cuts (`faults/low_traffic_locks_high_buffer.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/low_traffic_locks_high_buffer.py`).
 
 **How it showed.** While 300 low items a second flowed, a put from 60 ms away into the empty buffer before the high input timed out.
 

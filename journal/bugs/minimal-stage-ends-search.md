@@ -2,7 +2,7 @@
 
 This is about the ordered futures of 0.3.0, which [plain futures](../plain-futures.md) have replaced.
 
-**Found by** an independent model tester of the clients (`faults/minimal_stage_ends_search.py`).
+**Found by** an independent model tester of the clients (`faults/clients/minimal_stage_ends_search.py`).
 
 **How it showed.** A future was handed on as a minimal stage, and a handler that waited for `allOf` of later futures hung.
 

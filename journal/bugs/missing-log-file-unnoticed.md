@@ -1,6 +1,6 @@
 # A lone server without its newest log file was healthy
 
-**Found by** an independent model tester of replication (`faults/missing_log_file_unnoticed.py`).
+**Found by** an independent model tester of replication (`faults/no_silent_loss/missing_log_file_unnoticed.py`).
 
 **How it showed.** The newest segment was deleted or emptied, and 100 of 100 items were gone without a word.
 

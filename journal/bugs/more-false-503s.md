@@ -4,7 +4,7 @@
 
 ## A new name that waits while its port loses tombstones
 
-**How it shows** (`faults/waiting_new_name_is_superseded.py`). A new name's take waits while 1,100 other names are erased. Then the leader is killed, the connector moves, or the
+**How it shows** (`faults/exactly_once/waiting_new_name_is_superseded.py`). A new name's take waits while 1,100 other names are erased. Then the leader is killed, the connector moves, or the
 take's server wakes from a pause.
 
 **Cause.** A ledger with nothing settled is dropped when a leader begins. The name is then in a [watermark](lost-tombstones-let-puts-in.md) that is newer than the request.
@@ -16,7 +16,7 @@ take's server wakes from a pause.
 
 ## A far request just after a library's resume
 
-**How it shows** (`faults/far_request_after_library_resume.py`). A library opens a name, and an HTTP put for that name follows at once through a server 140 ms away.
+**How it shows** (`faults/exactly_once/far_request_after_library_resume.py`). A library opens a name, and an HTTP put for that name follows at once through a server 140 ms away.
 
 **Cause.** That server can show that the generation is the older only to within a message's way. [HTTP's `resume` waits that out](near-put-fires-after-resume.md), and a stream's does not.
 

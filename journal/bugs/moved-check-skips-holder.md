@@ -1,6 +1,6 @@
 # Other checks still moved across a held item
 
-**Found by** two independent model testers, of the core (`faults/moved_treatment_skips_holder.py`) and of the operator's tools (`faults/moved_guard_skips_buffer.py`), who attacked [the fix for guards](moved-guard-skips-cell.md).
+**Found by** two independent model testers, of the core (`faults/faithful/moved_treatment_skips_holder.py`) and of the operator's tools (`faults/faithful/moved_guard_skips_buffer.py`), who attacked [the fix for guards](moved-guard-skips-cell.md).
 
 **How it showed.** One change moved a check or a `* 10` across a buffer or cell with an item. It was accepted, and the reader got what neither connector gives.
 

@@ -1,6 +1,6 @@
 # An expression for another reader moved across a held item
 
-**Found by** the developer of [the fix for side checks](moved-check-skips-holder.md), who left it out (`faults/moved_expression_skips_holder.py`).
+**Found by** the developer of [the fix for side checks](moved-check-skips-holder.md), who left it out (`faults/faithful/moved_expression_skips_holder.py`).
 
 **How it showed.** A queue held an item without `tonnes`. Behind it, a transformer for a second reader read that field, so the item was due for `dead-letter`. A change moved the transformer in front of the queue,
 where it would have refused the put. The first reader got the item.
@@ -11,7 +11,7 @@ where it would have refused the put. The first reader got the item.
 Removing one changes nothing, and running totals are exempt, since they never leave.
 
 **A bug of the fix.** At first those items counted as having come another way, so nothing behind them could change. An independent model tester showed that a new tenant then kept its neighbour's buffer from gaining a plain reader
-(`faults/second_new_reader_is_refused.py`; `aBufferGainsReadersAndExpressionsWhenItsNeighboursDo`). They now have a mark of their own.
+(`faults/faithful/second_new_reader_is_refused.py`; `aBufferGainsReadersAndExpressionsWhenItsNeighboursDo`). They now have a mark of their own.
 
 **Set aside.** Counting only an expression that had been behind the holder. It refuses less, but a reworded one would pass.
 

@@ -1,7 +1,7 @@
 # A filter that moved across its buffer gave items to another subscriber
 
 An independent model tester of changes and moves found it in 0.2.0. A change put each subscriber's filter before its buffer, and the held
-items then passed no filter at all (`faults/moved_filter_is_skipped.py`).
+items then passed no filter at all (`faults/faithful/moved_filter_is_skipped.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A fork that moved behind held items skewed its join
 
-**Found by** an independent model tester of changes (`faults/moved_fork_skews_join.py`), who attacked [the fix for new joins](change-skews-join.md).
+**Found by** an independent model tester of changes (`faults/faithful/moved_fork_skews_join.py`), who attacked [the fix for new joins](change-skews-join.md).
 
 **How it showed.** A branch forked off before a queue, and a change moved the fork behind it. The held items passed the fork twice, so every later pair was wrong, or a window lost credits for good.
 

@@ -1,6 +1,6 @@
 # A guard that moved across a cell let the held item through
 
-**Found by** an independent model tester of changes (`faults/moved_guard_skips_cell.py`).
+**Found by** an independent model tester of changes (`faults/faithful/moved_guard_skips_cell.py`).
 
 **How it showed.** A `variable` held -1 before a `filter` and `syncdrain`. A change moved that guard before the cell, and the reader got -1, which neither connector gives.
 

@@ -1,7 +1,7 @@
 # Moves at once overfilled a shard
 
 An independent model tester of changes and moves found it in 0.2.0. Eleven queues of 30 MB were moved to one server at once. None was
-refused, and servers died (`faults/moves_at_once_overfill_shard.py`).
+refused, and servers died (`faults/isolation/moves_at_once_overfill_shard.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A put through a near site fired after its `resume`
 
-**Found by** an independent model tester of the clients (`faults/near_put_fires_after_resume.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/near_put_fires_after_resume.py`).
 
 **How it showed.** With 2 to 16 ms between sites and no fault, a put that came 1 ms before its client's `resume` or `forget` fired afterwards.
 
@@ -14,7 +14,7 @@
 
 ## A far server turned the next request away
 
-**How it showed** (`faults/far_request_after_resume.py`). Through a server that was over 30 ms from the leader, a request that followed its `resume` at once got 503.
+**How it showed** (`faults/exactly_once/far_request_after_resume.py`). Through a server that was over 30 ms from the leader, a request that followed its `resume` at once got 503.
 
 **Cause.** Without clocks that agree, only a longer wait can tell it from a stale one, and no server knew the longest way in its cluster.
 

@@ -1,6 +1,6 @@
 # A near put starved behind rivals with far readers
 
-**Found by** an independent model tester of the core (`faults/near_step_starves_behind_far_ones.py`). 0.2.0 has it.
+**Found by** an independent model tester of the core (`faults/progress/near_step_starves_behind_far_ones.py`). 0.2.0 has it.
 
 **How it showed.** With no fault, a put into two near `fifo1`s waited until the run's end, while a rival at each was served hundreds of times. The readers were 300 ms away.
 

@@ -1,6 +1,6 @@
 # A new cluster erased the note of a `take` at servers of 0.2.0
 
-**Found by** an independent model tester who tried to break [the fix for notes at an upgrade](note-lost-at-upgrade.md), which had caused it (`faults/new_cluster_erases_old_note.py`).
+**Found by** an independent model tester who tried to break [the fix for notes at an upgrade](note-lost-at-upgrade.md), which had caused it (`faults/exactly_once/new_cluster_erases_old_note.py`).
 
 **How it showed.** During the upgrade's outage, the same port and name were used at another, new cluster. Afterwards 19 lines came twice.
 

@@ -1,6 +1,6 @@
 # A new leader passed older writers
 
-**Found by** an independent model tester of the core (`faults/new_leader_passes_older_writers.py`). 0.2.0 has it too.
+**Found by** an independent model tester of the core (`faults/progress/new_leader_passes_older_writers.py`). 0.2.0 has it too.
 
 **How it showed.** Writers had waited for seconds on healthy servers. The reader's leader was killed, and a take that came meanwhile got the item of a younger writer on its own shard: 8 of 8 takes.
 

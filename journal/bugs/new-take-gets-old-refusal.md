@@ -1,6 +1,6 @@
 # A new take got an earlier session's refusal
 
-- **Found by** an independent model tester of the clients: `faults/new_take_gets_old_refusal.py`. A take without a timeout was `Refused`
+- **Found by** an independent model tester of the clients: `faults/clients/new_take_gets_old_refusal.py`. A take without a timeout was `Refused`
   while items waited.
 - **Cause.** A resumed reader repeats every take above `done`, and each kept refusal went to a new caller. Only the command line skipped
   them.

@@ -1,6 +1,6 @@
 # A younger take pushed out one that a round counted on
 
-**Found by** an independent model tester of the fixes for timeouts. Only the name of its script was kept, and `faults/newcomer_evicts_counted_take.py` was written anew from that. Commit 36974966 has it too.
+**Found by** an independent model tester of the fixes for timeouts. Only the name of its script was kept, and `faults/progress/newcomer_evicts_counted_take.py` was written anew from that. Commit 36974966 has it too.
 
 **How it showed.** A writer waited 200 ms away, and a take with a timeout of 0 [stayed](last-call-passes-older-writer.md) for their step. A second take came 60 ms later. The first was refused, and the second got the item: 5 of 5.
 

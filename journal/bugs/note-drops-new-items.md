@@ -1,6 +1,6 @@
 # `take` skipped a new cluster's items
 
-**Found by** an independent model tester of the fixes to the clients (`faults/note_drops_new_items.py`). The note of written lines, which
+**Found by** an independent model tester of the fixes to the clients (`faults/exactly_once/note_drops_new_items.py`). The note of written lines, which
 [stopped-take-repeats-lines.md](stopped-take-repeats-lines.md) brought, had caused it.
 
 **How it showed.** A cluster went down under `take`, and was made anew with the same input. `take` released all five items and wrote none.

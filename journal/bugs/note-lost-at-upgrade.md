@@ -1,7 +1,7 @@
 # The note of `take` was lost at the servers' upgrade
 
 **Found by** an independent model tester who tried to break [the notes for each cluster](other-cluster-erases-note.md), which had caused it
-(`faults/note_lost_at_upgrade.py`).
+(`faults/upgrades/note_lost_at_upgrade.py`).
 
 **How it showed.** The new `take` ran against servers of 0.2.0, which were stopped and upgraded. Its next run wrote about 20 lines again.
 

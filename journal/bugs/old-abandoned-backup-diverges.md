@@ -1,6 +1,6 @@
 # A backup from a history that 0.2.0 gave up seemed to match the leader's log
 
-**Found by** an independent model tester of the operator's tools (`faults/old_abandoned_backup_diverges.py`).
+**Found by** an independent model tester of the operator's tools (`faults/upgrades/old_abandoned_backup_diverges.py`).
 
 **How it showed.** Under 0.2.0 a cluster was put back from Tuesday to Monday, and went on. After the upgrade one server got its Tuesday backup, caught up, led, and served Tuesday's items. `status` was healthy.
 With histories of other lengths the copy threw in `ShardMachine.becameLeader`, probably because it had applied one history's records to the other's state. That was not reproduced.

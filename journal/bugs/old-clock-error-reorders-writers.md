@@ -1,6 +1,6 @@
 # A clock that was corrected reorders writers
 
-**Found by** an independent model tester of recent fixes (`faults/old_clock_error_reorders_writers.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
+**Found by** an independent model tester of recent fixes (`faults/progress/old_clock_error_reorders_writers.py`, written again from its notes). [The shared clock](fast-clock-reorders-writers.md) caused it.
 
 **How it shows.** One server ran ten minutes ahead. All crash and start with right clocks, that one first. A saved put then passes one on another shard that is 5 s older.
 

@@ -1,6 +1,6 @@
 # Two old folders overwrote the one newer copy
 
-**Found by** an independent model tester of the operator's tools (`faults/old_copies_beat_newer_one.py --late`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/old_copies_beat_newer_one.py --late`).
 
 **How it showed.** The three founders were put back from before the cluster grew, and started first. When the later servers came, the `recover` that `status` asked for overwrote their newer copies.
 

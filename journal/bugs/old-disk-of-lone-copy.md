@@ -1,6 +1,6 @@
 # One old disk overwrote two good copies
 
-**Found by** an independent model tester of the operator's tools (`faults/old_disk_of_lone_copy.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/old_disk_of_lone_copy.py`).
 
 **How it showed.** A folder from when a shard had one copy was started first. It served alone, and its history then won: 5 of 16 items lost, 3
 doubled. A folder from just after `recover` did the same.

@@ -1,6 +1,6 @@
 # `status` of 0.1.0 fails against later servers
 
-**Found by** an independent model tester of the operator's tools (`faults/old_status_fails.py`).
+**Found by** an independent model tester of the operator's tools (`faults/upgrades/old_status_fails.py`).
 
 **How it showed.** Exit code 2, `Unrecognized field "version"`, against a healthy cluster.
 

@@ -10,4 +10,4 @@ their outcomes. Nothing is lost: they get them once the port is deployed again.
 **No fix was tried.** The catalog's leader would have to ask the shards of every old layout what they keep, and write that into layouts that a deploy, a move or a restore may be changing.
 It would also need a mark for the layouts that it has filled, and an answer for requests that come before. That is a new mechanism in every upgrade, for an answer that those releases never gave.
 
-**Tests.** `StoredSamplesTest.aRepeatGetsItsOutcomeThoughAnEarlierReleaseUndeployedItsConnector` is expected to fail. So is `faults/old_undeploy_hides_outcome.py`, which needs an earlier release.
+**Tests.** `StoredSamplesTest.aRepeatGetsItsOutcomeThoughAnEarlierReleaseUndeployedItsConnector` is expected to fail. So is `faults/upgrades/old_undeploy_hides_outcome.py`, which needs an earlier release.

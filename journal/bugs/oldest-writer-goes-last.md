@@ -1,6 +1,6 @@
 # The oldest writer went last when the deciding server died
 
-**Found by** an independent model tester of steps across cuts (`faults/oldest_writer_goes_last.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/oldest_writer_goes_last.py`).
 
 **How it showed.** Eight writers waited. The merger's server was killed in the first one's step, and they were served as 2 to 8, then 1.
 

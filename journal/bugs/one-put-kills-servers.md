@@ -1,6 +1,6 @@
 # One put to 700 branches killed the servers
 
-**Found by** an independent model tester who worked across areas (`faults/one_put_kills_servers.py`).
+**Found by** an independent model tester who worked across areas (`faults/isolation/one_put_kills_servers.py`).
 
 **How it showed.** One 900 KB item went to 700 branches, each a buffer, a transformer and another buffer. With 512 MB heaps a majority
 died, and again at each start.
@@ -21,7 +21,7 @@ its bytes at the shard that gets them.
 connector on one shard waits for one of the eight. A step that needs more copies at once than the shard can hold waits until there is room.
 
 **Tests.** `MemoryTest`: the cases of `fanOfCopies`, and `manyCutRegions…`. `WireTest`. `FairTurnsTest`: `onlyAFewRegions…` and `anOutdatedStepKeeps…`. `CrashLoopTest` starts on folders that 0.2.0 left in the loop,
-and takes their items. `faults/crash_loop_of_old_release.py` made them.
+and takes their items. `faults/upgrades/crash_loop_of_old_release.py` made them.
 
 **Wrong guesses.** With the first cause mended the simulator passed and the script still failed. Dropping outdated steps did not help either: it was
 the fresh ones that piled up. Buffers for dead letters at first counted as ways to a reader, so every branch seemed wanted. A plain second ceiling was rejected on paper, since the middle stage of a longer chain would fill it and lock the last.

@@ -1,6 +1,6 @@
 # One slow vote stalled a shard's own steps again and again
 
-**Found by** an independent model tester of [the fix for far steps](far-step-starves-behind-near-ones.md) (`faults/one_slow_vote_stalls_near_steps.py`).
+**Found by** an independent model tester of [the fix for far steps](far-step-starves-behind-near-ones.md) (`faults/progress/one_slow_vote_stalls_near_steps.py`).
 
 **How it showed.** A rarely used writer made one put while the disks were slow. From then on, near puts waited about 5 s at times.
 

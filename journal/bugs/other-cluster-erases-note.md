@@ -1,6 +1,6 @@
 # A run at another cluster erased the note of `take`
 
-**Found by** an independent model tester of the clients (`faults/other_cluster_erases_note.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/other_cluster_erases_note.py`).
 
 **How it showed.** `take` noted the lines that it had written in an outage. The same command ran against a second cluster, and then wrote them again at the first.
 

@@ -1,6 +1,6 @@
 # Parsed items filled the heap at each start
 
-- **Found by** an independent model tester of the limits, with `faults/parsed_items_crash_loop.py`.
+- **Found by** an independent model tester of the limits, with `faults/isolation/parsed_items_crash_loop.py`.
 - **How it showed.** 36 connectors each held an item of 2 MB before a filter. After a planned restart, every server that led the shard died.
 - **Cause.** A new leader starts a job for each, and jobs take turns in slices of 5 ms. Each kept its item's tree, 20 times the item's size,
   while it waited for its next slice. Values that an expression computes were kept likewise.

@@ -1,6 +1,6 @@
 # Broken or stalled HTTP connections kept new clients out
 
-**Found by** an independent model tester of the [memory fixes](../unreserved-memory.md), with `faults/pipelined_stall_keeps_clients_out.py`. New connections were reset, and `status` exited with 3.
+**Found by** an independent model tester of the [memory fixes](../unreserved-memory.md), with `faults/isolation/pipelined_stall_keeps_clients_out.py`. New connections were reset, and `status` exited with 3.
 
 | Variant | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # After a planned stop, only one of the other two copies is enough
 
-**Found by** an independent model tester of replication (`faults/planned_stop_then_other_fails.py`). It is open, because no fix is possible with three servers.
+**Found by** an independent model tester of replication (`faults/progress/planned_stop_then_other_fails.py`). It is open, because no fix is possible with three servers.
 
 **How it showed.** One of three servers stopped on SIGTERM. A second was killed 3 s later, and the first started again. Half of the time the shards waited for the dead server.
 

@@ -1,6 +1,6 @@
 # Polling subscribers stall a filtered broadcast
 
-**Found by** an independent model tester who tried to break [the second looks](lossy-misses-earlier-take.md) (`faults/polling_readers_stall_filtered_broadcast.py`).
+**Found by** an independent model tester who tried to break [the second looks](lossy-misses-earlier-take.md) (`faults/progress/polling_readers_stall_filtered_broadcast.py`).
 
 **How it shows.** 20 subscribers, each behind a `lossy` and a `filter` and 20 ms away, take with timeouts of 250 ms. 2 to 4 puts complete in 25 s, against about 70 with 0.2.0 or without the filters.
 

@@ -1,6 +1,6 @@
 # A put fired after a quick `resume`
 
-**Found by** an independent model tester who tried to break [the first fix](put-fires-after-resume.md) (`faults/put_fires_after_quick_resume.py`).
+**Found by** an independent model tester who tried to break [the first fix](put-fires-after-resume.md) (`faults/exactly_once/put_fires_after_quick_resume.py`).
 
 **How it showed.** A server was paused and sent a put. 30 ms later its client resumed elsewhere. The put fired when the server woke.
 

@@ -1,6 +1,6 @@
 # A put fired after `resume` had ended it
 
-**Found by** an independent model tester, in a record of clients' requests (`faults/put_fires_after_resume.py`).
+**Found by** an independent model tester, in a record of clients' requests (`faults/exactly_once/put_fires_after_resume.py`).
 
 **How it showed.** Puts waited through a follower that was cut off. Their writers resumed elsewhere. After the heal all 20 fired, and the new puts got 422.
 

@@ -2,7 +2,7 @@
 
 **Found by** the developers, as what [the pause before HTTP's `resume`](put-fires-after-brief-stall.md) left.
 
-**How it showed** (`faults/put_fires_after_stream_resume.py`). A follower was paused for 4 ms and sent an HTTP put, and a stream resumed the name at the leader. In 40 of 200 trials
+**How it showed** (`faults/exactly_once/put_fires_after_stream_resume.py`). A follower was paused for 4 ms and sent an HTTP put, and a stream resumed the name at the leader. In 40 of 200 trials
 `opened` called the `seq` unused, and the put then fired.
 
 **Cause.** A request's date can be 20 ms too late, and only HTTP's `resume` and `forget` waited that out.

@@ -1,6 +1,6 @@
 # A Python program hung after its event loop had ended
 
-- **Found by** an independent model tester, in a run of `.ci/run` that stood still for 13 minutes. `faults/python_hangs_after_its_loop.py`
+- **Found by** an independent model tester, in a run of `.ci/run` that stood still for 13 minutes. `faults/clients/python_hangs_after_its_loop.py`
   showed it in 5 of 6 programs.
 - **Cause.** The asyncio client ran gRPC on the caller's loop. gRPC's thread writes a byte to a socket pair for each completion, and only a
   running loop reads them. Completions that came after the loop's end filled the socket, and the finalizer of gRPC's last object then joined

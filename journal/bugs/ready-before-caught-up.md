@@ -1,6 +1,6 @@
 # A copy that knew it was behind led
 
-**How it showed.** `faults/ready_before_caught_up.py` empties each disk in turn, and waits for `/readyz`. Of 600 acknowledged items, 240 to 426 were left, and `status` was healthy.
+**How it showed.** `faults/saved/ready_before_caught_up.py` empties each disk in turn, and waits for `/readyz`. Of 600 acknowledged items, 240 to 426 were left, and `status` was healthy.
 
 **Cause.** There were two. `/readyz` asked only whether each copy knew a leader, so the last full disk was emptied while the other two were still being filled.
 And the gate lowers the floor of a copy without a leader to what the others have now, since the floor may name an entry that never committed. It did so for committed entries too.

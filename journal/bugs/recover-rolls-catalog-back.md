@@ -1,6 +1,6 @@
 # `recover` wrote a stale view over two intact catalogs
 
-**Found by** an independent model tester of replication (`faults/recover_rolls_catalog_back.py`).
+**Found by** an independent model tester of replication (`faults/no_silent_loss/recover_rolls_catalog_back.py`).
 
 **How it showed.** After a move and a crash of all servers, the recovered catalog was back before the move, and ten items were lost.
 

@@ -1,6 +1,6 @@
 # After `recover`, connectors stayed frozen while `status` was healthy
 
-**Found by** an independent model tester of the operator's tools (`faults/recover_undoes_catalog_record.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/recover_undoes_catalog_record.py`).
 
 **How it showed.** Changes had just begun when two copies of the catalog failed. After `recover`, 24 of 24 queues were `running` and frozen.
 

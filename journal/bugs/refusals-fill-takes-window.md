@@ -1,6 +1,6 @@
 # `take` stopped when kept refusals filled its window
 
-**Found by** an independent model tester of the clients, by reading. The developer of the fix showed it (`faults/refusals_fill_takes_window.py`).
+**Found by** an independent model tester of the clients, by reading. The developer of the fix showed it (`faults/clients/refusals_fill_takes_window.py`).
 
 **How it showed.** A name kept 20 items and then 40,000 refusals. `take` wrote 19, called the last unwritable, and failed with "too many operations".
 

@@ -1,6 +1,6 @@
 # Kept refusals filled the heap
 
-**Found by** an independent model tester of the limits (`faults/refusals_out_of_memory.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/refusals_out_of_memory.py`).
 
 **How it showed.** Readers polled an empty queue and never said `done`. With 256 MB heaps two servers died at 2.3 million refusals, and all three at the next start.
 

@@ -1,6 +1,6 @@
 # A move that had happened was answered 409
 
-**Found by** an independent model tester of changes and moves (`faults/refused_move_has_moved.py`).
+**Found by** an independent model tester of changes and moves (`faults/all_or_nothing/refused_move_has_moved.py`).
 
 **How it showed.** The move's target led the catalog, and was killed. The next leader finished the move, and refused the repeat because the target was down.
 

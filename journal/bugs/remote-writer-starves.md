@@ -1,6 +1,6 @@
 # A writer at another site starved behind younger local ones
 
-**Found by** an independent model tester of steps across cuts (`faults/remote_writer_starves.py`).
+**Found by** an independent model tester of steps across cuts (`faults/progress/remote_writer_starves.py`).
 
 **How it showed.** Two sites each had a writer and a reader, joined by routers. One put waited at the root's site, and 95 younger puts at the other passed it in 20 s.
 

@@ -1,6 +1,6 @@
 # A reopened reader's takes were unknown for a minute
 
-- **Found by** an independent model tester of the clients: `faults/reopened_reader_crawls.py`. A reader closed with its last item
+- **Found by** an independent model tester of the clients: `faults/clients/reopened_reader_crawls.py`. A reader closed with its last item
   unacknowledged, which kept 23,000 refusals. The next session got a waiting item after 54 s.
 - **Cause.** [Passing over earlier refusals](new-take-gets-old-refusal.md) took a round trip for each.
 - **Fix.** After the first such refusal, `Takers` asks for as much of the kept range as fits the window. Those takes are settled, so they

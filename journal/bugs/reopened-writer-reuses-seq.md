@@ -1,6 +1,6 @@
 # A writer opened at a `seq` that was already acknowledged
 
-**Found by** an independent model tester of the clients (`faults/reopened_writer_reuses_seq.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/reopened_writer_reuses_seq.py`).
 
 **How it showed.** A writer that keeps its outcomes was opened just after a failover. Its first put got the outcome of the last one before, and was lost.
 

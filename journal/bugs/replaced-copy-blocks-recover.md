@@ -1,6 +1,6 @@
 # A replaced server's copy blocked `recover` after an old catalog is put back
 
-**Found by** an independent model tester of the restore fixes (`faults/replaced_copy_blocks_recover.py`).
+**Found by** an independent model tester of the restore fixes (`faults/no_silent_loss/replaced_copy_blocks_recover.py`).
 
 **How it shows.** A server dies and is replaced. The catalog and all views are put back from before that, and the dead server starts too. Intact shards wait for ever, and `recover` refuses.
 

@@ -1,6 +1,6 @@
 # A follower fed a replaced reader
 
-**Found by** an independent model tester, in a record of clients' requests (`faults/replaced_reader_is_fed.py`).
+**Found by** an independent model tester, in a record of clients' requests (`faults/exactly_once/replaced_reader_is_fed.py`).
 
 **How it showed.** A heavy reader hung, and a replacement opened its name. When the first woke, it printed 20 of the replacement's items.
 

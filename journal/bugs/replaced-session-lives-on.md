@@ -1,6 +1,6 @@
 # A replaced session came back after a failover
 
-**Found by** an independent model tester (`faults/replaced_session_lives_on.py`).
+**Found by** an independent model tester (`faults/exactly_once/replaced_session_lives_on.py`).
 
 **How it showed.** A service hung, its port failed over or moved, and a replacement opened its name. When the first woke, both got every item,
 and 41 acknowledged puts gave 21 items.

@@ -1,6 +1,6 @@
 # A replaced session came back once its tombstone had gone
 
-**Found by** an independent model tester of stale requests (`faults/replaced_session_outlives_tombstone.py`).
+**Found by** an independent model tester of stale requests (`faults/exactly_once/replaced_session_outlives_tombstone.py`).
 
 **How it showed.** A writer hung with its first put open. A replacement resumed the name, made the put and erased the name. After 1,100 other erasures the first
 writer woke and was let in, and the queue had the item twice.

@@ -1,6 +1,6 @@
 # A fresh request got 503 as its connector moved
 
-**Found by** a run of `faults/request_in_move_is_superseded.py`, in which 1 of 1,500 puts failed, and by a model developer (`faults/new_name_is_superseded.py`).
+**Found by** a run of `faults/exactly_once/request_in_move_is_superseded.py`, in which 1 of 1,500 puts failed, and by a model developer (`faults/exactly_once/new_name_is_superseded.py`).
 
 **How it showed.** The first did not repeat in four runs. With a new name's put every 2 ms across twelve moves, at ports that had lost tombstones, 1 of 4,381 failed.
 The second script failed without such a race.

@@ -13,4 +13,4 @@ Meanwhile it [acknowledged puts that were never delivered, or overfilled the buf
 
 **Not tried.** Using the saved credit only after the link has been down for a second. The loss would remain whenever the other shard starts later than that.
 
-**Tests.** `faults/restart_shuts_split_buffer.py`, also with `--fault restart`, and `SplitBufferTest.itFillsTheFreePlacesAndNoMore` failed until then.
+**Tests.** `faults/progress/restart_shuts_split_buffer.py`, also with `--fault restart`, and `SplitBufferTest.itFillsTheFreePlacesAndNoMore` failed until then.

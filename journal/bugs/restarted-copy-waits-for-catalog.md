@@ -1,6 +1,6 @@
 # A restarted copy stopped a cut-off site's queue for 4 s
 
-**Found by** an independent model tester of the core (`faults/restarted_copy_waits_for_catalog.py`). [The fix for restored servers](restored-server-runs-part-that-left.md) caused it.
+**Found by** an independent model tester of the core (`faults/progress/restarted_copy_waits_for_catalog.py`). [The fix for restored servers](restored-server-runs-part-that-left.md) caused it.
 
 **How it showed.** A `durability: site` queue's site was cut off, and a copy restarted. A later failover, or the shard's return to that copy, served nothing for 4.5 s.
 

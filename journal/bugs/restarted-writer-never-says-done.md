@@ -1,6 +1,6 @@
 # A writer that opened with 65,536 kept outcomes hung
 
-- **Found by** an independent model tester of the clients: `faults/restarted_writer_never_says_done.py`. Its first put was answered
+- **Found by** an independent model tester of the clients: `faults/clients/restarted_writer_never_says_done.py`. Its first put was answered
   `TOO_MANY`, and retried for ever.
 - **Cause.** A session said `done` only after its own first put had settled.
 - **Fix.** A writer's first put carries `done` for the earlier sessions' outcomes, as the manual says.

@@ -12,6 +12,6 @@ That breaks promises 2 and 3, for puts that came after the restore.
 
 **Cost.** The wait that the saved credit had mended is back, and is a known issue.
 
-**Tests.** `SplitBufferTest.oneFromABackupAcknowledgesNoPutThatItCannotDeliver`; `faults/restored_buffer_swallows_puts.py`, also with `--end out` and `--way overfill`.
+**Tests.** `SplitBufferTest.oneFromABackupAcknowledgesNoPutThatItCannotDeliver`; `faults/no_silent_loss/restored_buffer_swallows_puts.py`, also with `--end out` and `--way overfill`.
 
 **Since 0.4.0** the credit is saved again. The shard that was put back stops, and [after `recover` those puts are delivered](../neighbours-as-evidence.md).

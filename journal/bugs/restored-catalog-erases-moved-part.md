@@ -1,6 +1,6 @@
 # A restored catalog erased a part that had moved back
 
-**Found by** an independent model tester of the operator's tools (`faults/restored_catalog_erases_moved_part.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/restored_catalog_erases_moved_part.py`).
 
 **How it showed.** The backup was from the last stage of a move, and the part later returned. The restored catalog finished the move, and 10 of 10 items were lost.
 

@@ -1,6 +1,6 @@
 # Putting back the catalog's folder lost items on intact shards
 
-**Found by** an independent model tester of the operator's tools (`faults/restored_catalog_loses_items.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/restored_catalog_loses_items.py`).
 
 **How it showed.** After the restore a new connector got the id of a running one, whose ten items were lost.
 

@@ -1,6 +1,6 @@
 # A restored shard left its neighbours stuck, while `status` was healthy
 
-**Found by** a model developer reading the code, after a tester had seen it once (see `faults/undeploy_refused_after_recover.py`).
+**Found by** a model developer reading the code, after a tester had seen it once (see `faults/operations/undeploy_refused_after_recover.py`).
 
 **How it showed.** After a shard was put back from a backup, cut connectors were stuck. The causes below were read from the code.
 

@@ -1,6 +1,6 @@
 # A restored shard revived a connector that had left it
 
-**Found by** an independent model tester of the operator's tools (`faults/restored_shard_revives_connector.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/restored_shard_revives_connector.py`).
 
 **How it showed.** Moving the connector back to that shard gave its old items and destroyed the live ones: 7 of 10 lost, 2 doubled. A change of
 placement did the same.

@@ -1,6 +1,6 @@
 # Ten `resume` calls killed two servers
 
-**Found by** an independent model tester who worked across areas (`faults/resume_kills_servers.py`).
+**Found by** an independent model tester who worked across areas (`faults/isolation/resume_kills_servers.py`).
 
 **Cause.** A page of 20 kept outcomes had no limit in bytes. With values of 2 MB it had 40 MB, and was copied at the leader and again at the server that forwarded the call.
 

@@ -1,7 +1,7 @@
 # Requests of a resumed or erased name failed at a failover
 
-**Found by** independent model testers who tried to break [the generations](put-fires-after-resume.md) (`faults/reused_name_fails_at_failover.py`,
-`faults/fresh_request_is_superseded.py`).
+**Found by** independent model testers who tried to break [the generations](put-fires-after-resume.md) (`faults/exactly_once/reused_name_fails_at_failover.py`,
+`faults/exactly_once/fresh_request_is_superseded.py`).
 
 **How it showed.** A put that waited out a failover got 503, "the client has been erased", though that had been long before.
 
@@ -19,7 +19,7 @@ in, and it is only a moment after it on a copy that was running.
 ## A leader that has just started
 
 **How it showed.** A leader that has restarted, or just received the part, has held every generation only since then. A request that came earlier, through a server
-that did not know the name, got 503. A deploy to another site did that to 45 of 1,500 puts (`faults/request_in_move_is_superseded.py`).
+that did not know the name, got 503. A deploy to another site did that to 45 of 1,500 puts (`faults/exactly_once/request_in_move_is_superseded.py`).
 
 **Fix.** Such a leader says that it doubts. The request's server then asks the shard's copies (`Seniors`), and one that held the generation before the request
 came is proof. A copy counts from when its log got the record (`Appends`), so it can vouch even if it learned of the commit late, or has restarted itself.

@@ -9,4 +9,4 @@ So `RunFinder` did not call it for any source in such a region. The two rules ca
 **Fix.** Each end of a run that fires at once is asked for `stepsInTurn`. The rule about joins only forbids a run of several writers.
 
 **How it was found.** By a model that had not written the code, from reading it. `RunsTest.runsOutOfChunksLogEachReadersItemsAsReferences` now also has a transformer,
-and fails without the fix. So does `faults/runs_under_faults.py`, on real servers.
+and fails without the fix. So does `faults/all_or_nothing/runs_under_faults.py`, on real servers.

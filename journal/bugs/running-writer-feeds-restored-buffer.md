@@ -1,6 +1,6 @@
 # A split buffer went on acknowledging puts after its reading half was put back
 
-**Found by** an independent model tester of the operator's tools (`faults/running_writer_feeds_restored_buffer.py`).
+**Found by** an independent model tester of the operator's tools (`faults/no_silent_loss/running_writer_feeds_restored_buffer.py`).
 
 **How it showed.** Every copy of the reading half's shard was put back from a backup, while the writing half's leader ran on. `status` named the connector. Then 50 of 50 puts were acknowledged, and none was delivered.
 

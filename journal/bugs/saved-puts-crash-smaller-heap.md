@@ -9,6 +9,6 @@ The script then counted deaths too early. With that corrected, one died in the o
 
 **Fix.** It visits those too. They stay out of `Ledger.forEachValue`, since `Sharing` and `Spill.leastHeapBytes` subtract what that gives from sums that leave them out.
 
-**Tests.** `SpillTest.savedPutsGoToDiskToo`; `faults/saved_puts_crash_smaller_heap.py`.
+**Tests.** `SpillTest.savedPutsGoToDiskToo`; `faults/isolation/saved_puts_crash_smaller_heap.py`.
 
 **Cost.** Such a put is read from disk when it is restored or fires.

@@ -1,6 +1,6 @@
 # Saved puts lost their order in a failover
 
-**Found by** an independent model tester who checked a record of clients' requests (`faults/saved_puts_lose_order.py`).
+**Found by** an independent model tester who checked a record of clients' requests (`faults/progress/saved_puts_lose_order.py`).
 
 **How it showed.** Ten saved high puts came out in reverse after their server was killed.
 

@@ -1,6 +1,6 @@
 # Timed takes filled the leader's heap
 
-**Found by** an independent model tester of the limits (`faults/saved_takes_fill_heap.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/saved_takes_fill_heap.py`).
 
 **How it showed.** 200 readers behind a `lossy` each asked for 32,768 takes with a timeout. Leaders with 512 MB heaps died, and again at each start.
 

@@ -1,6 +1,6 @@
 # A backup from an upgrade that was taken back replaced what 0.2.0 did since
 
-**Found by** an independent model tester of the operator's tools (`faults/second_upgrade_revives_first.py`, which needs release 0.2.0).
+**Found by** an independent model tester of the operator's tools (`faults/upgrades/second_upgrade_revives_first.py`, which needs release 0.2.0).
 
 **How it showed.** A cluster was upgraded, put back, and went on under 0.2.0. At the second upgrade one server had a backup from the first. Its items replaced the newer ones, and `status` was healthy.
 

@@ -1,6 +1,6 @@
 # A `;` pulled the next channel into a loop
 
-**Found by** an independent model tester of the language (`faults/semicolon_extends_loop.py`).
+**Found by** an independent model tester of the language (`faults/faithful/semicolon_extends_loop.py`).
 
 **How it showed.** After `for i = 1..3 fifo<10>(in, party[i]);`, the channel on the next line was made three times, and its reader got each item three times.
 

@@ -1,6 +1,6 @@
 # A transformer on a shut branch condemned items
 
-**Found by** an independent model tester of the language (`faults/shut_transformer_condemns_items.py`).
+**Found by** an independent model tester of the language (`faults/faithful/shut_transformer_condemns_items.py`).
 
 **How it showed.** Behind a router or a `lossy`, a transformer whose output nobody read made dead letters of all items that lacked its field,
 although they had an open way.

@@ -1,7 +1,7 @@
 # Small changes overfilled a shard
 
 An independent model tester of changes and moves found it in 0.2.0. Queues of 15 MB were placed on one shard, one after another, until its
-servers died (`faults/small_changes_overfill_shard.py`).
+servers died (`faults/isolation/small_changes_overfill_shard.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A stale copy of a cell condemned a good item
 
-**Found by** an independent model tester of steps across cuts (`faults/stale_cell_condemns_item.py`).
+**Found by** an independent model tester of steps across cuts (`faults/faithful/stale_cell_condemns_item.py`).
 
 **How it showed.** A `variable` at one site fed a division at another. Its value went from 0 to 5, and that put was acknowledged. An item
 put afterwards went to `dead-letter`, or was refused, for a division by zero.

@@ -8,4 +8,4 @@
 
 **Fix.** A server's answer to the survey carries its release. The catalog speaks only for servers that do not answer. The reply to `status` has no new field.
 
-**Tests.** `CensusTest.aServerThatAnswersHasItsOwnReleaseAndASilentOneThatOfTheCatalog`; `faults/status_shows_old_release.py`, which needs an earlier release.
+**Tests.** `CensusTest.aServerThatAnswersHasItsOwnReleaseAndASilentOneThatOfTheCatalog`; `faults/upgrades/status_shows_old_release.py`, which needs an earlier release.

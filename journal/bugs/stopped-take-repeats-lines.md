@@ -1,6 +1,6 @@
 # A stopped `take` wrote its lines again
 
-- **Found by** an independent model tester of the clients: `faults/stopped_take_repeats_lines.py`. After Ctrl-C with a slow reader, a rerun
+- **Found by** an independent model tester of the clients: `faults/exactly_once/stopped_take_repeats_lines.py`. After Ctrl-C with a slow reader, a rerun
   wrote about 740 lines a second time.
 - **Cause.** The signal closed the session at once, and the command went on writing and acknowledging to a session that had ended.
 - **Fix.** The command cancels, writes and acknowledges what was taken, and only then closes. It writes nothing once the session has ended.

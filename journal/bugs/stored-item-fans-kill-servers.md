@@ -1,6 +1,6 @@
 # One put to 720 transformers killed the servers
 
-**Found by** an independent model tester of the clients and connectors (`faults/stored_item_fans_kill_servers.py`, `faults/transformed_copies_kill_servers.py`).
+**Found by** an independent model tester of the clients and connectors (`faults/isolation/stored_item_fans_kill_servers.py`, `faults/isolation/transformed_copies_kill_servers.py`).
 
 **How it showed.** One acknowledged 1 MB item went to 12 buffers, each before 60 transformers. Servers of 512 MB died, and again at each start.
 
@@ -15,7 +15,7 @@
 **Cost.** With small heaps, a step of under 64 MiB can be too large. Its put is refused, with the limit, and [a stored item waits](large-step-waits-unexplained.md). That fix also raised the limit.
 
 **Bugs of the first version**, found by another independent model tester. It counted items that were only passed on, and so stranded twelve 2 MB items at a barrier
-(`faults/barrier_strands_items.py`). And a search kept the room itself, so another connector's put waited 15 s (`faults/long_search_keeps_room.py`).
+(`faults/progress/barrier_strands_items.py`). And a search kept the room itself, so another connector's put waited 15 s (`faults/isolation/long_search_keeps_room.py`).
 
 **Set aside.** Lowering the limit on a step's results too. That fails the expression, and would send good items to `dead-letter` on small heaps.
 

@@ -1,6 +1,6 @@
 # After `Unknown`, takes came out of order and survived `cancel`
 
-- **Found by** an independent model tester of the clients: `faults/takes_after_unknown_out_of_order.py`. Sixteen Java takes got items 14,
+- **Found by** an independent model tester of the clients: `faults/clients/takes_after_unknown_out_of_order.py`. Sixteen Java takes got items 14,
   15, 16, 1, 2 and so on.
 - **Cause.** A caller that inherited a refused take got a new one, on a pool thread and behind later callers. Python and TypeScript did that
   under the lock, but also behind later callers, so copying them would not have been enough.

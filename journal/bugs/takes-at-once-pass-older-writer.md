@@ -1,6 +1,6 @@
 # Takes that began together passed an older writer
 
-**Found by** the audit of unreleased work, as its finding 29 (`faults/takes_at_once_pass_older_writer.py`, and the audit's probe `oldest_writer_of_a_tree`).
+**Found by** the audit of unreleased work, as its finding 29 (`faults/progress/takes_at_once_pass_older_writer.py`, and the audit's probe `oldest_writer_of_a_tree`).
 
 **How it showed.** Seven puts wait behind a tree of mergers on several servers. Takes that came one by one got them oldest first. One reader's seven takes at once got
 the same items in another order. Nothing was lost or doubled.

@@ -1,6 +1,6 @@
 # Java sessions that shared their throwaway options were one client
 
-**Found by** an independent model tester of the clients (`faults/throwaway_options_share_name.py`). Release 0.2.0 has it too.
+**Found by** an independent model tester of the clients (`faults/clients/throwaway_options_share_name.py`). Release 0.2.0 has it too.
 
 **How it showed.** A program made `SessionOptions.throwaway().withWindow(16)` once, and opened two writers with it. Ten acknowledged puts of equal values gave five items. Two such readers took 16 items out of ten.
 

@@ -1,6 +1,6 @@
 # One timed put among pipelined ones deadlocked its writer
 
-**Found by** an independent model tester of the clients (`faults/timed_put_deadlocks_writers.py`).
+**Found by** an independent model tester of the clients (`faults/progress/timed_put_deadlocks_writers.py`).
 
 **How it showed.** Three writers each sent a put, a timed put and 25 of 1 MB. When their readers came, none of the large ones moved.
 

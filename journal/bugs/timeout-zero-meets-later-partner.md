@@ -1,6 +1,6 @@
 # A take with a timeout of 0 got an item that was put later
 
-**Found by** an independent model tester of the fixes for order (`faults/timeout_zero_meets_later_partner.py`). [The stay](last-call-passes-older-writer.md) caused it, and no release has it.
+**Found by** an independent model tester of the fixes for order (`faults/faithful/timeout_zero_meets_later_partner.py`). [The stay](last-call-passes-older-writer.md) caused it, and no release has it.
 
 **How it showed.** A writer waited 300 ms away. The take stayed for it in vain, and then got a near put that was sent 250 ms after it: 22 of 22.
 With 300 ms between all sites, 12 of 46 such takes first heard `unknown`.
@@ -27,7 +27,7 @@ and `last_call_passes_older_writer --way far` passed in three runs of three.
 **What is left out.**
 - An end is in time if its lane has not been empty since the timeout, so the request may get a later item of a writer or buffer that had an earlier one for it. A cell has no lane, and is never late. That is a known issue, which `LatePartnersTest.norAValueThatACellGotLater` shows.
 - As in 0.2.0, a request behind an unsettled one of its own client cannot be refused yet, and may be served for 300 ms more. That is a known issue too, which `LatePartnersTest.norDoesATakeBehindItsClientsEarlierOne` shows.
-  An independent model tester of the core saw it in a record, and wrote `faults/queued_timeout_meets_later_partner.py`.
+  An independent model tester of the core saw it in a record, and wrote `faults/faithful/queued_timeout_meets_later_partner.py`.
 - After a stay in vain, a refusal whose commit takes over 300 ms is first heard as `unknown`, as is any outcome that is not saved 750 ms after the timeout.
 
 **A failed attempt.** It barred later partners too, and also cut the stay to 650 ms less two commits. `last_call_passes_older_writer --way far` then showed one or two passes in each of three runs on overloaded cores.

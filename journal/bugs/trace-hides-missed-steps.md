@@ -1,6 +1,6 @@
 # `trace` left steps out and reported none skipped
 
-**Found by** an independent model tester of the operator's tools (`faults/trace_hides_missed_steps.py`).
+**Found by** an independent model tester of the operator's tools (`faults/operations/trace_hides_missed_steps.py`).
 
 **How it showed.** Over six changes, 1,951 of 2,607 steps were neither shown nor counted. Moves, a pause of the tracing server and the death of a leader hid some too.
 

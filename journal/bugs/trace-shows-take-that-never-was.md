@@ -1,6 +1,6 @@
 # `trace` shows takes that nobody got, and omits some that happened
 
-**Found by** an independent model tester who tried to break [optional takes](polling-readers-stall-filtered-broadcast.md) (`faults/trace_shows_take_that_never_was.py`).
+**Found by** an independent model tester who tried to break [optional takes](polling-readers-stall-filtered-broadcast.md) (`faults/operations/trace_shows_take_that_never_was.py`).
 
 **How it shows.** With polling subscribers on other shards, 8 traced takes were false and 30 of 57 were missing. Right behind a `lossy` (`--shape plain`) the bug is older.
 

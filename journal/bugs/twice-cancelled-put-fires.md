@@ -1,6 +1,6 @@
 # A put that two streams had cancelled fired
 
-**Found by** an independent model tester of the clients (`faults/twice_cancelled_put_fires.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/twice_cancelled_put_fires.py`).
 
 **How it showed.** A put was only ever sent as cancelled, on two streams. The second to ask ended, and the put fired.
 

@@ -1,6 +1,6 @@
 # Two servers at new addresses never found each other
 
-**Found by** an independent model tester of replication (`faults/two_servers_change_address.py`).
+**Found by** an independent model tester of replication (`faults/progress/two_servers_change_address.py`).
 
 **How it showed.** Two of three servers crashed and came back at new ports. Both reached the third, and no shard got a leader.
 

@@ -1,6 +1,6 @@
 # The type check of a short expression killed a server
 
-- **Found by** a model's review of our assumptions about libraries, with `faults/type_check_kills_server.py`.
+- **Found by** a model's review of our assumptions about libraries, with `faults/isolation/type_check_kills_server.py`.
 - **How it showed.** A deploy with `size([1].map(x,{x:x}).map(x,{x:x})...) > 0`, 351 characters, ran its server out of memory.
 - **Cause.** Each macro doubled the size of a type, and the library's checker has no budget and cannot be stopped.
 - **Fix.** A type can only double through a variable that is used twice. So macros now range over `dyn(...)`, and their variables have no

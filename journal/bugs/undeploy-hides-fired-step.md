@@ -1,7 +1,7 @@
 # An undeploy answered 404 to a request that had fired
 
 An independent model tester of changes and moves found it in 0.2.0. During a plain `undeploy` of a `sync` over two sites, puts were
-acknowledged while their takes got 404 (`faults/undeploy_hides_fired_step.py`).
+acknowledged while their takes got 404 (`faults/all_or_nothing/undeploy_hides_fired_step.py`).
 
 ## Cause
 

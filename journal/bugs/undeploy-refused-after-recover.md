@@ -1,7 +1,7 @@
 # A connector that had lost a part could not be undeployed
 
 An independent model tester of the operator's tools found it in 0.2.0. After `recover`, `status` said to undeploy a queue, and `undeploy
---force` was refused every time (`faults/undeploy_refused_after_recover.py`).
+--force` was refused every time (`faults/operations/undeploy_refused_after_recover.py`).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Kept takes of undeployed connectors stopped a neighbour
 
-**Found by** the fixer of [unreserved memory](../unreserved-memory.md), with `faults/memory_soak.py --load wide_rounds`. `faults/undeployed_takes_stop_neighbour.py` is the short form.
+**Found by** the fixer of [unreserved memory](../unreserved-memory.md), with `faults/isolation/memory_soak.py --load wide_rounds`. `faults/isolation/undeployed_takes_stop_neighbour.py` is the short form.
 
 **How it showed.** Readers of many connectors took large items and never said `done`. The connectors were undeployed with `--force`. A take at another connector of the shard was still refused. Nothing was lost.
 
@@ -18,7 +18,7 @@ A heap dump showed ten such accounts with 81 MB, on a shard whose share was 22.
 
 ## Small outcomes
 
-Small outcomes still stayed in the heap, so two shares of them stopped a shard's readers for good: about 330,000 small takes in a 256 MB heap. `faults/small_outcomes_stop_neighbour.py` shows it.
+Small outcomes still stayed in the heap, so two shares of them stopped a shard's readers for good: about 330,000 small takes in a 256 MB heap. `faults/isolation/small_outcomes_stop_neighbour.py` shows it.
 
 **Fix.** The leader packs an ended part's outcomes into bundles of 64 KiB, half a MiB for each commit (`Bundling`). A bundle is an effect with one value, so `Spill` sends it to disk, and a leader and a snapshot share it.
 Everything else reads outcomes through `Ledger.outcome` as before.

@@ -1,6 +1,6 @@
 # An `Unknown` put's outcome was released unheard
 
-- **Found by** an independent model tester of the clients: `faults/unknown_put_outcome_released.py`. A service that crashed before its
+- **Found by** an independent model tester of the clients: `faults/exactly_once/unknown_put_outcome_released.py`. A service that crashed before its
   `repeat` could never learn whether the put had happened.
 - **Cause.** A put was released when it settled, whoever had heard of it.
 - **Fix.** `Putters`, in all three clients, holds a named writer's `done` below each put whose last word has not reached a caller. The hold

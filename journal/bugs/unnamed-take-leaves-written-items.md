@@ -1,6 +1,6 @@
 # `collect` repeated the lines of an unnamed `take`
 
-**Found by** an independent model tester of the clients (`faults/unnamed_take_leaves_written_items.py`).
+**Found by** an independent model tester of the clients (`faults/exactly_once/unnamed_take_leaves_written_items.py`).
 
 **How it showed.** The servers stopped while `take` without a name wrote its last lines. It exited, and `collect` of the name that it left printed them again.
 

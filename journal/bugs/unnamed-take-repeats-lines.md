@@ -1,6 +1,6 @@
 # A `take` without a name wrote lines again after an outage
 
-- **Found by** an independent model tester of the clients: `faults/unnamed_take_repeats_lines.py`. The `collect` that a stopped `take`
+- **Found by** an independent model tester of the clients: `faults/exactly_once/unnamed_take_repeats_lines.py`. The `collect` that a stopped `take`
   printed wrote 16 lines a second time.
 - **Cause.** Closing a throwaway name does not report an unsaved `done`. So the command
   [noted what it had written](stopped-take-repeats-lines.md) only if a take had ended as unknown.

@@ -13,4 +13,4 @@ A promise that stands in for an absent copy does not count, since its position m
 **Cost.** A backup from a history that was given up is no longer caught while only one other copy is dated or in reach. That is as in 0.2.0, takes a restored cluster and a wrong backup, and is among the known issues.
 For the same reason the copies now differ in `AbandonedHistoryTest.twoCopiesThatWentOnFromLongBeforeAnUpgradeThatWasGivenUpKeepTheirWork`, which is expected to fail. They used to agree on the wrong history.
 
-**Tests.** `UndatedLogTest.noLogIsGivenUpWhileOnlyTheLeadersIsDated`, and `faults/upgrade_discards_two_copies.py --old …`, which needs 0.2.0 and so is run by hand.
+**Tests.** `UndatedLogTest.noLogIsGivenUpWhileOnlyTheLeadersIsDated`, and `faults/upgrades/upgrade_discards_two_copies.py --old …`, which needs 0.2.0 and so is run by hand.

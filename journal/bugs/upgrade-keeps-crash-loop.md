@@ -1,6 +1,6 @@
 # A shard that 0.2.0 overfilled still killed its servers
 
-**Found by** an independent model tester of the operator's tools (`faults/upgrade_keeps_crash_loop.py`).
+**Found by** an independent model tester of the operator's tools (`faults/upgrades/upgrade_keeps_crash_loop.py`).
 
 **How it showed.** Changes of placement on 0.2.0 gathered more items on one shard than its heap holds. After the upgrade two of three servers died at each start.
 

@@ -1,6 +1,6 @@
 # Unpacked over an older release, the new one ran the old server
 
-**Found by** an independent model tester of the operator's tools (`faults/upgrade_runs_old_code.py`).
+**Found by** an independent model tester of the operator's tools (`faults/upgrades/upgrade_runs_old_code.py`).
 
 **How it showed.** `--version` gave the new number, and the server was 0.1.0's.
 

@@ -1,7 +1,7 @@
 # A change that was recorded before an upgrade never ended
 
 An independent model tester of the operator's tools found it in 0.2.0. A change that 0.1.0 had recorded, and not finished, stayed `changing`
-after the upgrade, and its items could not be taken (`faults/upgrade_strands_recorded_change.py`).
+after the upgrade, and its items could not be taken (`faults/upgrades/upgrade_strands_recorded_change.py`).
 
 ## Cause
 

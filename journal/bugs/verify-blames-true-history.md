@@ -1,6 +1,6 @@
 # `verify` blamed true histories, and passed a changed decimal
 
-**Found by** an independent model tester of the clients (`faults/verify_blames_true_history.py`, and a planted history for the decimal).
+**Found by** an independent model tester of the clients (`faults/operations/verify_blames_true_history.py`, and a planted history for the decimal).
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # `verify --drained` passed a history that lost 90 of 100 items
 
-- **Found by** an independent model tester of the operator's tools, with `faults/verify_passes_lost_items.py`.
+- **Found by** an independent model tester of the operator's tools, with `faults/operations/verify_passes_lost_items.py`.
 - **How it showed.** With two equal values, or a transformer, items missing at the end gave exit code 0. So did an item put through a `lossy`
   into an empty buffer.
 - **Cause.** Only the replay to the live check knew that the run was drained, and it is skipped when values do not tell items apart. The search

@@ -1,6 +1,6 @@
 # Waiting puts killed the leader
 
-**Found by** an independent model tester of the limits (`faults/waiting_puts_out_of_memory.py`).
+**Found by** an independent model tester of the limits (`faults/isolation/waiting_puts_out_of_memory.py`).
 
 **How it showed.** 167 writers waited with puts of 2 MB at 25 connectors, each under its own limit.
 

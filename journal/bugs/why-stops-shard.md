@@ -1,6 +1,6 @@
 # `why` failed the engine, and answered falsely
 
-- **Found by** an independent model tester of the operator's tools, with `faults/why_stops_shard.py`.
+- **Found by** an independent model tester of the operator's tools, with `faults/isolation/why_stops_shard.py`.
 - **How it showed.** Asked about an output of the textbook's exclusive router, each leader threw "a candidate conflicts with itself".
 - **Cause.** `Explainer` found a candidate in a world where the asked end was supposed ready, and had it judged in the real one.
 - **Fix.** The judge sees the same suppositions. An exception while explaining, for `why` or for a claim, becomes part of the answer and

@@ -1,6 +1,6 @@
 # A wide connector was refused with a gRPC error
 
-**Found by** an independent model tester who worked across areas (`faults/wide_connector.py`).
+**Found by** an independent model tester who worked across areas (`faults/isolation/wide_connector.py`).
 
 **Cause.** 250,000 queues are within the limit on channels, but as JSON they are over the 64 MiB of a request. Nothing named that limit.
 

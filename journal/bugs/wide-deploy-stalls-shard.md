@@ -1,6 +1,6 @@
 # A wide deploy stalls its shard (open)
 
-**Found by** an independent model tester of the limits (`faults/wide_deploy_stalls_shard.py --heap 4g`).
+**Found by** an independent model tester of the limits (`faults/isolation/wide_deploy_stalls_shard.py --heap 4g`).
 
 **How it showed.** While a topic with 55,000 buffers was deployed, a queue on its shard waited 5.1 s. Nothing was lost.
 

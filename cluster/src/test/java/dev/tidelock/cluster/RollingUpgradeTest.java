@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Servers that claim a later level. faults/rolling_upgrade.py runs some that also have other formats. */
+/** Servers that claim a later level. faults/upgrades/rolling_upgrade.py runs some that also have other formats. */
 class RollingUpgradeTest {
     private static final int NOW = Release.newestLevel();
     private static final int NEXT = NOW + 1;

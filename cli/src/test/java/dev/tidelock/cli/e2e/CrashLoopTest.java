@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Starts three servers on folders on which those of release 0.2.0 ran out of memory at each start, with the same heaps.
- * faults/crash_loop_of_old_release.py makes the sample.
+ * faults/upgrades/crash_loop_of_old_release.py makes the sample.
  */
 class CrashLoopTest {
     @Test

@@ -9,7 +9,7 @@ import socket
 from contextlib import ExitStack
 from urllib.parse import urlsplit
 
-from cluster import QUEUE, Cluster, Verdict, options, run, say
+from harness.cluster import QUEUE, Cluster, Verdict, options, run, say
 
 PUTS = 60
 

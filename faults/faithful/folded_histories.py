@@ -9,10 +9,10 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
-from cluster import Cluster, Verdict, background, now, options, require, run, say
-from folded_load import SETTLED, SHAPES, Client, deploy, judge, placement
-from folded_streams import Streamer
-from upgrading import Upgrading
+from harness.cluster import Cluster, Verdict, background, now, options, require, run, say
+from harness.folded_load import SETTLED, SHAPES, Client, deploy, judge, placement
+from harness.folded_streams import Streamer
+from harness.upgrading import Upgrading
 
 WAYS = "faults", "changes", "upgrade", "restore"
 given = options(way=WAYS, old="", seconds=45, servers=3, keep="", calm=False, streams=0.0)

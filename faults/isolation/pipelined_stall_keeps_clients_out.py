@@ -13,8 +13,8 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import cluster as library
-from cluster import QUEUE, Cluster, Verdict, options, require, run, say
+from harness import cluster as library
+from harness.cluster import QUEUE, Cluster, Verdict, options, require, run, say
 
 WHOLE = b"GET /healthz HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
 HALF = b"POST /v1/status HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 2\r\n\r\n"
