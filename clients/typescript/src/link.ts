@@ -54,7 +54,10 @@ interface Stream {
   /** On an old connection, and not yet greeted. */
   unproven: boolean;
   connected: boolean;
-  /** Since its last message. */
+  /** A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet. */
+  graceTicks: number;
+  graceLeft: number;
+  /** Since its last message, and the grace after that. */
   quietTicks: number;
   /** Those of them since anything arrived on its connection. */
   stillTicks: number;
@@ -67,6 +70,12 @@ interface Stream {
   bytesRead: number;
   writes: number;
   dropped: boolean;
+}
+
+function endQuiet(stream: Stream, { pingAfterMs }: Response): void {
+  if (pingAfterMs > 0) stream.graceTicks = Math.floor(pingAfterMs / TICK_MS) - PING_TICKS;
+  stream.graceLeft = stream.graceTicks;
+  stream.quietTicks = 0;
 }
 
 function countQuietTick(stream: Stream): void {
@@ -260,6 +269,8 @@ export class Link {
       unproven,
       connected: unproven,
       ...this.#servers.call(address),
+      graceTicks: 0,
+      graceLeft: 0,
       quietTicks: 0,
       stillTicks: 0,
       behindTransfer: false,
@@ -313,6 +324,11 @@ export class Link {
   }
 
   #stayedQuiet(stream: Stream): void {
+    if (stream.graceLeft > 0 && !this.#servers.isTroubled(stream.address)) {
+      stream.graceLeft--;
+      return;
+    }
+    stream.graceLeft = 0;
     countQuietTick(stream);
     if (stream.quietTicks === BRIEF_TICKS && this.#servers.isTroubled(stream.address)) {
       // Another session of this connection has already sat out the wait.
@@ -341,7 +357,7 @@ export class Link {
       this.#servers.answered(stream.address);
       if (opened || stream === this.#current) this.#settleOn(stream);
     }
-    stream.quietTicks = 0;
+    endQuiet(stream, response);
     if (opened) {
       this.#everOpened = true;
       stream.server = serverOf(opened);

@@ -178,7 +178,7 @@ class Link:
             self._servers.answered(stream.address)
             if opened or stream is self._current:
                 self._settle_on(stream)
-        stream.quiet_ticks = 0
+        stream.heard(response)
         if opened:
             self._on_opened(stream, response.opened)
         if stream is self._current:
@@ -271,6 +271,10 @@ class Link:
         self._outcomes = 0
 
     def _stayed_quiet(self, stream: Stream) -> None:
+        if stream.grace_left > 0 and not self._servers.is_troubled(stream.address):
+            stream.grace_left -= 1
+            return
+        stream.grace_left = 0
         stream.stayed_quiet()
         if stream.quiet_ticks == _BRIEF_TICKS and self._servers.is_troubled(stream.address):
             # Another session of this connection has already sat out the wait.

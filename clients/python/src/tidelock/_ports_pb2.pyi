@@ -186,7 +186,7 @@ class Request(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "redirect", "request_gap_ms"]
+    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms"]
     COMPLETED_FIELD_NUMBER: _ClassVar[int]
     DONE_SAVED_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
@@ -194,6 +194,7 @@ class Response(_message.Message):
     NEXT_LEADER_FIELD_NUMBER: _ClassVar[int]
     NOT_COMPLETED_FIELD_NUMBER: _ClassVar[int]
     OPENED_FIELD_NUMBER: _ClassVar[int]
+    PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     REDIRECT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_GAP_MS_FIELD_NUMBER: _ClassVar[int]
     completed: _containers.RepeatedCompositeFieldContainer[Completed]
@@ -203,9 +204,10 @@ class Response(_message.Message):
     next_leader: str
     not_completed: _containers.RepeatedCompositeFieldContainer[NotCompleted]
     opened: Opened
+    ping_after_ms: int
     redirect: Redirect
     request_gap_ms: int
-    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ...) -> None: ...
+    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ...) -> None: ...
 
 class Takes(_message.Message):
     __slots__ = ["cancelled", "count", "first_seq", "timeout_ms", "waited_ms"]

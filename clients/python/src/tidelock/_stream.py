@@ -38,6 +38,8 @@ class Stream:
         self.address = address
         self.channel = servers.channel(address)
         self.channel.brings_items |= opening.HasField("feed")
+        # A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet.
+        self._grace_ticks = self.grace_left = 0
         # Since its last message, and those of them since any on its connection.
         self.quiet_ticks = self.still_ticks = 0
         # On an old connection, and not yet greeted.
@@ -57,6 +59,11 @@ class Stream:
         self._call = self.channel.call(token)
         servers.spawn(self._read())
         self._writing = servers.spawn(self._write(wire.Request(open=opening)))
+
+    def heard(self, response: wire.Response) -> None:
+        if response.ping_after_ms:
+            self._grace_ticks = ticks(response.ping_after_ms / 1000) - PING_TICKS
+        self.quiet_ticks, self.grace_left = 0, self._grace_ticks
 
     def stayed_quiet(self) -> None:
         moved, self._responses = self._responses != self.channel.responses, self.channel.responses

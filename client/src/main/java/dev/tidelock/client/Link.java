@@ -158,7 +158,7 @@ final class Link {
             send(Request.getDefaultInstance());
         }
         Stream stream = current;
-        if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS)) {
+        if (stream != null && (expectsAnswers || stream.quietTicks >= PING_TICKS) && !stream.spendsGrace()) {
             stream.stayedQuiet();
             if (stream.quietTicks == BRIEF_TICKS && servers.isTroubled(stream.address)) {
                 // Another session of this connection has already sat out the wait.
@@ -357,7 +357,12 @@ final class Link {
         final ManagedChannel channel;
         final ClientCall<Request, Response> call;
         final Traffic traffic;
-        /** Since its last message. */
+        /** A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet. */
+        int graceTicks;
+
+        int graceLeft;
+
+        /** Since its last message, and the grace after that. */
         int quietTicks;
         /** Those of them since anything arrived on its connection. */
         int stillTicks;
@@ -390,6 +395,15 @@ final class Link {
             call.sendMessage(Request.newBuilder()
                     .setOpen(open.toBuilder().setLostLeader(lostLeader).setUnreachableLeader(unreachable))
                     .build());
+        }
+
+        boolean spendsGrace() {
+            if (graceLeft == 0 || servers.isTroubled(address)) {
+                graceLeft = 0;
+                return false;
+            }
+            graceLeft--;
+            return true;
         }
 
         void stayedQuiet() {
@@ -448,6 +462,10 @@ final class Link {
                 endSearch();
             }
             quietTicks = 0;
+            if (response.getPingAfterMs() > 0) {
+                graceTicks = Math.max(0, Loop.ticks(response.getPingAfterMs()) - PING_TICKS);
+            }
+            graceLeft = graceTicks;
             if (current == this) {
                 for (Completed run : response.getCompletedList()) {
                     outcomes += run.getStepsCount();

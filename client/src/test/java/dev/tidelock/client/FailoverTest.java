@@ -54,6 +54,25 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void aWaitingReaderPingsAsSeldomAsItsServerAsksAndStillLeavesIt() throws InterruptedException {
+        cluster.advisePingsAfter(1_000);
+        CompletableFuture<Outcome> take = connection.reader("queue/out").takeAsync();
+        long startNanos = System.nanoTime();
+        Thread.sleep(1_000);
+        long pings = cluster.requests().stream().filter(Request::getPing).count();
+        assertThat(pings)
+                .isLessThanOrEqualTo(
+                        1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+
+        cluster.pause(0);
+        cluster.elect(1);
+        try (Tidelock other = Tidelock.connect(cluster.addresses().get(1))) {
+            other.writer("queue/in").put(item(1));
+        }
+        assertThat(((Outcome.Completed) take.join()).item()).isEqualTo(item(1));
+    }
+
+    @Test
     void aServerThatWasLeftForItsSilenceIsDialledAfreshWhenItLeadsAgain() {
         PortWriter writer = connection.writer("queue/in");
         writer.put(item(1));

@@ -234,6 +234,22 @@ class PortStreamTest {
     }
 
     @Test
+    void aCrowdedServerAsksOnceForRarerPings() throws Exception {
+        List<RawStream> streams = new ArrayList<>();
+        try {
+            while (streams.size() < 420) {
+                streams.add(open("orders/out"));
+            }
+            for (int advice : new int[] {210, 0}) {
+                streams.getFirst().send(Request.newBuilder().setPing(true));
+                assertThat(streams.getFirst().nextOfAnyKind().getPingAfterMs()).isEqualTo(advice);
+            }
+        } finally {
+            streams.forEach(RawStream::close);
+        }
+    }
+
+    @Test
     void aSavedDoneGetsItsOwnResponseOnlyForAPing() throws Exception {
         try (RawStream stream = open("orders/out")) {
             for (long done : new long[] {3, 4}) {

@@ -53,6 +53,7 @@ public final class FakeCluster implements AutoCloseable {
     final Set<String> disconnected = new HashSet<>();
     int leader;
     boolean losingAnswers;
+    int pingAfterMillis;
 
     private final AtomicIntegerArray connectionsAccepted = new AtomicIntegerArray(3);
     private final List<Server> servers = new ArrayList<>();
@@ -151,6 +152,10 @@ public final class FakeCluster implements AutoCloseable {
 
     public synchronized Set<String> clientsOf(String port) {
         return Set.copyOf(port(port).clients.keySet());
+    }
+
+    public synchronized void advisePingsAfter(int millis) {
+        pingAfterMillis = millis;
     }
 
     public synchronized void elect(int server) {

@@ -150,7 +150,10 @@ final class FakeStream implements StreamObserver<Request> {
             cluster.port(open.getPort()).clients.remove(open.getClient());
             fail(Error.Code.FORGOTTEN, "the client was erased");
         } else if (request.getPing()) {
-            answer(Response.newBuilder().setDoneSaved(client.done).build());
+            answer(Response.newBuilder()
+                    .setDoneSaved(client.done)
+                    .setPingAfterMs(cluster.pingAfterMillis)
+                    .build());
         }
     }
 

@@ -48,6 +48,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final Function<Server, Tunnel> tunnels;
     private final ResponseWriter writer;
     private final Backpressure backpressure;
+    private final PingAdvice pingAdvice = new PingAdvice();
     private final List<Runnable> atEnd = new ArrayList<>(2);
 
     private @Nullable Pass pass;
@@ -242,7 +243,10 @@ final class PortStream extends ServerCall.Listener<Request> {
         }
         backpressure.count(batch);
         if (ping || !batch.rejected().isEmpty()) {
-            send(Response.newBuilder().addAllNotCompleted(batch.rejected()).build());
+            send(Response.newBuilder()
+                    .addAllNotCompleted(batch.rejected())
+                    .setPingAfterMs(ping ? pingAdvice.next(metrics.openStreams()) : 0)
+                    .build());
         }
         backpressure.readAfter(batch, shard);
     }

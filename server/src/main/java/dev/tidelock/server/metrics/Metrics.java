@@ -132,6 +132,10 @@ public final class Metrics {
         streams.inc();
     }
 
+    public long openStreams() {
+        return (long) streams.get();
+    }
+
     public void streamClosed() {
         streams.dec();
     }

@@ -40,6 +40,7 @@ public final class ShardSession {
     private boolean opened;
     private boolean ended;
     private boolean closed;
+    private boolean doneSincePing;
     private volatile boolean clientIsBehind;
 
     // These two belong to the shard's thread.
@@ -134,8 +135,13 @@ public final class ShardSession {
                         Response.newBuilder().setNextLeader(successor.address()).build())));
     }
 
+    /** A bare ping wakes the shard only if it is the first to ask after a {@code done}, or the port is closed. */
     public void submit(Batch batch) {
-        submit(batch, batch::applyTo);
+        boolean ping = batch.request().getPing();
+        if (!ping || !batch.isEmpty() || doneSincePing || route.isClosed()) {
+            submit(batch, batch::applyTo);
+        }
+        doneSincePing = !ping && (doneSincePing || batch.request().getDone() > 0);
     }
 
     /** See {@link Session#checkIn}. */
