@@ -70,6 +70,9 @@ final class Link {
     /** How long a new connection is waited for, before another is made. */
     private static final int DIAL_TICKS = Loop.ticks(1_000);
 
+    /** How long a first opening has one server to itself. A crowd that starts together would otherwise dial them all. */
+    private static final int HEAD_START_TICKS = Loop.ticks(250);
+
     /** A server holds an opening for up to a second. After that its answer may be waiting behind items. */
     private static final int QUEUED_OPENING_TICKS = Loop.ticks(2_000);
 
@@ -194,11 +197,19 @@ final class Link {
         int ticksPerRound = Loop.ticks(searchTicks < EAGER_SEARCH_TICKS ? 75 : attempts.isEmpty() ? 250 : 1_000);
         if (searchTicks % ticksPerRound == 0) {
             asked.clear();
-            askNext(searchTicks % RETRY_TICKS == 0 || searchTicks >= EAGER_SEARCH_TICKS);
+            askNext(searchTicks >= EAGER_SEARCH_TICKS
+                    || (searchTicks % RETRY_TICKS == 0 && !leavesItToHealthyCopies()));
         }
         if (++searchTicks >= LONG_SEARCH_TICKS && everOpened && current == null) {
             trouble.searchIsLong();
         }
+    }
+
+    /** A leader that is only quiet may be busy. Its clients must not add to that by dialling a dead server, while a live one can tell. */
+    private boolean leavesItToHealthyCopies() {
+        return current != null
+                && (searchTicks == 0
+                        || attempts.values().stream().anyMatch(other -> other.accepted && !other.unproven));
     }
 
     private void standByIfBusy(Stream stream) {
@@ -254,10 +265,15 @@ final class Link {
      * moved. Not often: after a power cut, every client would shake hands with every server.
      */
     private void askNext(boolean retries) {
-        int round = rounds++;
         if (detour.isNeeded()) {
             detour.gateways().forEach(this::ask);
         }
+        if (!everOpened
+                && lostLeader.isEmpty()
+                && attempts.values().stream().anyMatch(other -> other.quietTicks < HEAD_START_TICKS)) {
+            return;
+        }
+        int round = rounds++;
         if (copies.isEmpty()) {
             askOneOf(servers.healthiestFirst(), round);
             return;
@@ -398,7 +414,7 @@ final class Link {
         }
 
         boolean spendsGrace() {
-            if (graceLeft == 0 || servers.isTroubled(address)) {
+            if (graceLeft == 0 || (graceLeft % PING_TICKS == 0 && servers.isTroubled(address))) {
                 graceLeft = 0;
                 return false;
             }
