@@ -20,9 +20,18 @@ final class Rings {
                 GraphBuilder.directed().allowsSelfLoops(true).build();
         List<BufferEnd> writingEnds = new ArrayList<>();
         for (OwnEnd end : ends) {
-            if (end instanceof BufferEnd writing && writing.twin != null && writing.kind() == End.Kind.PUSH) {
-                flow.putEdge(writing.region, writing.twin.region);
+            if (end instanceof BufferEnd writing
+                    && writing.twin != null
+                    && writing.kind() == End.Kind.PUSH
+                    && writing.region.emptiesBuffers) {
+                flow.addNode(writing.region);
                 writingEnds.add(writing);
+            }
+        }
+        // Only a region that both empties and fills buffers is a node, so a wide fan adds no edges.
+        for (BufferEnd writing : writingEnds) {
+            if (writing.twin != null && flow.nodes().contains(writing.twin.region)) {
+                flow.putEdge(writing.region, writing.twin.region);
             }
         }
         Deque<Region> suspects = new ArrayDeque<>(flow.nodes());

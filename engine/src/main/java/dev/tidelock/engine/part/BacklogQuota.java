@@ -40,12 +40,15 @@ public final class BacklogQuota {
         shortBytes = Math.min(
                 Limits.MODEST_BYTES,
                 maxBytes / SHORT_BUFFERS_SHARE / Math.max(1, part.buffers().size()));
-        long held = store.ends().stream()
+        partBytes = isSpread && isLimited() ? Math.min(maxBytes, heldBytes(store) + maxBytes / FIRST_SHARE) : maxBytes;
+    }
+
+    private static long heldBytes(PartStore store) {
+        return store.ends().stream()
                 .map(EndStore::items)
                 .distinct()
                 .mapToLong(Items::bytes)
                 .sum();
-        partBytes = isSpread && isLimited() ? Math.min(maxBytes, held + maxBytes / FIRST_SHARE) : maxBytes;
     }
 
     private boolean isLimited() {

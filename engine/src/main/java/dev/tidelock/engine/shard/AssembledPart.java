@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a deployment's regions and ends from its stored state, and takes them through its stages. */
@@ -74,9 +75,11 @@ final class AssembledPart {
             return;
         }
         store.prepared()
-                .forEach(prepare -> region(prepare.round().region()).commit.recover(prepare));
-        store.pledges().forEach(pledge -> region(pledge.round().region()).commit.recover(pledge));
-        store.commits().forEach(commit -> region(commit.round().region()).commit.recover(commit));
+                .forEach(prepare -> region(prepare.round().region()).commit().recover(prepare));
+        store.pledges()
+                .forEach(pledge -> region(pledge.round().region()).commit().recover(pledge));
+        store.commits()
+                .forEach(commit -> region(commit.round().region()).commit().recover(commit));
         live.clock.onJump(() -> forEachClient(ClientLane::saveChanges));
         if (live.isOpen()) {
             forEachClient(ClientLane::start);
@@ -130,7 +133,7 @@ final class AssembledPart {
         boolean wasOpen = live.isOpen();
         live.write(new Effect.Enter(stage));
         if (!live.isRunning()) {
-            regions.values().forEach(region -> region.commit.stop());
+            regions.values().forEach(AssembledRegion::stop);
         }
         if (!live.isOpen()) {
             forEachClient(ClientLane::stop);
@@ -173,7 +176,7 @@ final class AssembledPart {
 
     void greet(int neighbour) {
         live.clock.greet(neighbour);
-        regions.values().forEach(region -> region.negotiation.greet(neighbour));
+        cutRegions().forEach(region -> region.negotiation().greet(neighbour));
         buffers.greet(neighbour);
         live.revisions.greet(neighbour);
     }
@@ -201,16 +204,16 @@ final class AssembledPart {
     }
 
     void lose(int neighbour) {
-        regions.values().forEach(region -> region.negotiation.lose(neighbour));
+        cutRegions().forEach(region -> region.negotiation().lose(neighbour));
     }
 
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
     void receive(int peer, Messages.Message message) {
         AssembledRegion region = regions.get(message.getRegion());
         if (message.hasPrepare() && region != null) {
-            region.commit.receive(message.getPrepare());
+            region.commit().receive(message.getPrepare());
         } else if (message.hasNotice() && region != null) {
-            region.commit.receive(message.getNotice());
+            region.commit().receive(message.getNotice());
         } else if (!asleep && !message.hasPrepare() && !message.hasNotice() && live.whereabouts.isAddressee(message)) {
             hear(peer, message);
         }
@@ -232,8 +235,12 @@ final class AssembledPart {
             case REVISION -> live.revisions.receive(neighbour, message.getRevision());
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
-            default -> region(message.getRegion()).negotiation.receive(neighbour, message);
+            default -> region(message.getRegion()).negotiation().receive(neighbour, message);
         }
+    }
+
+    private Stream<AssembledRegion> cutRegions() {
+        return regions.values().stream().filter(Region::isCut);
     }
 
     private void giveUpMemory() {

@@ -79,7 +79,7 @@ final class Inspection {
         if (end instanceof BufferEnd own && own.isCutOff()) {
             causes.add(new Explanation.Cause(Explanation.Kind.HALF_CUT_OFF, shard, name));
         }
-        region.negotiation.explain(end, findings -> {
+        region.negotiation().explain(end, findings -> {
             findings.forEach(finding -> causes.add(cause(shard, finding)));
             answer.accept(new Explanation(askShard, causes));
         });

@@ -52,7 +52,11 @@ public final class EndStore {
 
     /** The loose items, those kept takes and cells' contents of a part's ends, once for each holder. */
     static void forEachValue(List<EndStore> ends, BiConsumer<Ledger, Consumer<Value>> takes, Consumer<Value> work) {
-        ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(work));
+        ends.stream()
+                .map(EndStore::items)
+                .filter(items -> items.size() > 0)
+                .distinct()
+                .forEach(items -> items.forEachLoose(work));
         ends.forEach(end -> end.ledgers().forEach(ledger -> takes.accept(ledger, work)));
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
