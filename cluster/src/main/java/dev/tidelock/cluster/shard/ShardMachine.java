@@ -104,6 +104,10 @@ final class ShardMachine implements StateMachine {
     /** The turns of this term whose records have yet to commit. */
     private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
 
+    // Each is asked for every second and takes a walk over the whole state, so it is kept until the next record.
+    private @Nullable Holdings holdings;
+    private @Nullable Set<Chunk> listedChunks;
+
     private Load load = new Load();
     private HeapQuarters quarters = new HeapQuarters();
     private volatile boolean used;
@@ -161,7 +165,10 @@ final class ShardMachine implements StateMachine {
     }
 
     synchronized Holdings holdings() {
-        return new Holdings(current().parts(), new HashMap<>(fences));
+        if (holdings == null) {
+            holdings = new Holdings(current().parts(), Map.copyOf(fences));
+        }
+        return holdings;
     }
 
     synchronized KnownRevisions knownRevisions() {
@@ -188,7 +195,10 @@ final class ShardMachine implements StateMachine {
     public Set<HashCode> chunks() {
         Set<Chunk> listed;
         synchronized (this) {
-            listed = current().chunks();
+            if (listedChunks == null) {
+                listedChunks = current().chunks();
+            }
+            listed = listedChunks;
         }
         return hashes(listed);
     }
@@ -204,6 +214,7 @@ final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized void apply(ByteBuffer record) {
+        noteChange();
         long total = appliedBytes + record.remaining();
         appliedBytes = total;
         byte kind = record.get();
@@ -252,6 +263,7 @@ final class ShardMachine implements StateMachine {
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
         feeds.endAll();
+        noteChange();
         DataInputStream header = new DataInputStream(snapshot);
         int format = header.readInt();
         if (format < 1 || format > SNAPSHOT_FORMAT) {
@@ -318,6 +330,11 @@ final class ShardMachine implements StateMachine {
             quarters.close();
         }
         leading.ended();
+    }
+
+    private void noteChange() {
+        holdings = null;
+        listedChunks = null;
     }
 
     private ShardState current() {

@@ -57,6 +57,16 @@ class ShardMachineTest {
     }
 
     @Test
+    void theHoldingsAreListedAgainOnlyAfterARecord() {
+        assertThat(follower.machine.holdings()).isSameAs(follower.machine.holdings());
+
+        leader.engine.admin().remove(1, () -> {});
+        commit(leader.turn());
+
+        assertThat(follower.machine.holdings().parts()).isEmpty();
+    }
+
+    @Test
     void anOrderTakesEffectAtOnce() {
         assertThat(follower.machine.installs()).isEqualTo(1);
     }
