@@ -23,7 +23,34 @@ Each row is one run on four pinned cores of a shared machine, whose load average
 **Cause.** Two servers on these cores cannot carry this load, with or without a failover. Pings are a large part of it: each reader whose takes wait sends five a
 second, which is more messages than the puts. They do not feed on the delay, since a quiet stream is pinged less often, not more.
 
-**Not changed.** Rarer pings did not meet the script's 5 s, and every reader would be slower to leave a paused server. Pinging once for all the sessions
+**Not changed at first.** Rarer pings did not meet the script's 5 s, and every reader would be slower to leave a paused server. Pinging once for all the sessions
 of a process would help, but it is work on speed.
 
 **Test.** The script, expected to fail.
+
+## The server sets the pace of pings
+
+With 6,000 clients at ten puts a second, three servers took 1.9 cores and the clients 1.0. The same 780 connectors without clients took 0.2. So pings alone used most of the four cores.
+A profile under load also showed the feedback that the first look had missed. Each client that suspected the busy leader built a channel to the dead server. And a first opening dialled
+another server at its first tick and every 75 ms after that, which cost more than the openings themselves.
+
+| Option | Why or why not |
+|---|---|
+| One ping for all the connections of a process | Not built. It helps a load generator, and not 12,000 services. |
+| Each client backs off while it is idle | Not built. A put waits for its slowest reader, so small clusters would lose their failover of half a second, for nothing. |
+| Idle clients wait at a follower for news of a new leader | Not built. It needs no pings, but doubles the connections. |
+| The server names the gap, for 2,000 pings a second in all, from 200 ms to 1 s | Chosen. Nothing changes up to 400 streams. At 2,000, a client suspects a silent server after 1.2 s instead of 0.4 s. A kill closes the socket, and is seen at once. |
+
+With it, a bare ping no longer wakes the shard, and the Java client makes neither of those dials. The three were measured only together. Each figure is one run on four cores of a machine
+with a load of 20 to 130.
+
+| | Before | After |
+|---|---|---|
+| Cores of the servers, with waiting clients (`benchmarks/idle`, but profiled) | 1.87 | 0.62 |
+| Cores of those clients | 1.03 | 0.35 |
+| From the first opening to the first second of load | 20; 22; 20 s | 11; 15; 15 s |
+| The script's longest wait, with and without a profiler | 47; 52 s | 10; 15 s |
+| Its backlog | Grows | Gone about 15 s after the kill |
+
+**Still open.** The compiler's threads take 30% of each survivor's time throughout, and a backlog forms in the warm-up, before the kill. The Java client spends 13% of its time
+in ticking every session 40 times a second. `Coordinator.watch` walks all undecided rounds every 10 ms, which is 2 to 4% of a server that is behind.

@@ -31,6 +31,23 @@ The simulator's tests passed, but the wait was 4.5 s. With a young generation of
 **What is left to try.** All of that together, with the ends built in instalments too, and a trial start that lets go of each region once it has run. A small young generation
 costs every busy server more collections.
 
+## Dormant pipes
+
+A region that only joins one source to one sink now gets its protocols and automaton when both ends are first ready. The second attempt had built them at the first run, which every
+region has at once, so it saved no memory. Three walks that hashed every buffer went too. These are for the topic of 55,000 buffers, on one engine.
+
+| | Before | After |
+|---|---|---|
+| Heap kept for each buffer | 11.3 KB | 3.6 KB |
+| Allocated for each | 19.0 KB | 6.2 KB |
+| Processor time of the install's own turn | 0.68 s | 0.69 s |
+| That of the turns after it | 0.53 s | 0.09 s |
+
+**The script gained nothing.** On a busy machine it showed 2.2 s before, and 4.9 and 4.5 s after. A collection of 200 to 600 MB still takes 1 to 2 s. With a young generation of 64 MB no pause was
+over 0.4 s, and the wait was 3.3 s; one server's heap still grew to 1.7 GB. The change is kept for the memory. `Footprint` still counts a pipe in full, since any may wake.
+
+No single change will do: the install's one turn is already over 250 ms. The part has to be built beside the engine's thread and logged in pieces, and the definition not be parsed from JSON at each hop.
+
 ## An undeploy that took 107 s to be refused
 
 A fixer saw this once, with a connector that slept in 176 MB heaps. Every undeploy unpacked the connector's whole definition, though it needs that only to tell items from tokens, and a deploy
