@@ -56,6 +56,8 @@ interface Stream {
   connected: boolean;
   /** A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet. */
   graceTicks: number;
+  /** An answered ping grants these, and each other message takes one away, so a busy stream has no grace. */
+  advisedTicks: number;
   graceLeft: number;
   /** Since its last message, and the grace after that. */
   quietTicks: number;
@@ -73,7 +75,8 @@ interface Stream {
 }
 
 function endQuiet(stream: Stream, { pingAfterMs }: Response): void {
-  if (pingAfterMs > 0) stream.graceTicks = Math.floor(pingAfterMs / TICK_MS) - PING_TICKS;
+  if (pingAfterMs > 0) stream.advisedTicks = Math.floor(pingAfterMs / TICK_MS) - PING_TICKS;
+  stream.graceTicks = Math.max(0, stream.quietTicks >= PING_TICKS ? stream.advisedTicks : stream.graceTicks - 1);
   stream.graceLeft = stream.graceTicks;
   stream.quietTicks = 0;
 }
@@ -270,6 +273,7 @@ export class Link {
       connected: unproven,
       ...this.#servers.call(address),
       graceTicks: 0,
+      advisedTicks: 0,
       graceLeft: 0,
       quietTicks: 0,
       stillTicks: 0,

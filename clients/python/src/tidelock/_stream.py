@@ -39,7 +39,8 @@ class Stream:
         self.channel = servers.channel(address)
         self.channel.brings_items |= opening.HasField("feed")
         # A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet.
-        self._grace_ticks = self.grace_left = 0
+        # An answered ping grants them all, and each other message takes one away, so a busy stream has none.
+        self._advised_ticks = self._grace_ticks = self.grace_left = 0
         # Since its last message, and those of them since any on its connection.
         self.quiet_ticks = self.still_ticks = 0
         # On an old connection, and not yet greeted.
@@ -62,7 +63,8 @@ class Stream:
 
     def heard(self, response: wire.Response) -> None:
         if response.ping_after_ms:
-            self._grace_ticks = ticks(response.ping_after_ms / 1000) - PING_TICKS
+            self._advised_ticks = ticks(response.ping_after_ms / 1000) - PING_TICKS
+        self._grace_ticks = max(0, self._advised_ticks if self.quiet_ticks >= PING_TICKS else self._grace_ticks - 1)
         self.quiet_ticks, self.grace_left = 0, self._grace_ticks
 
     def stayed_quiet(self) -> None:

@@ -373,10 +373,7 @@ final class Link {
         final ManagedChannel channel;
         final ClientCall<Request, Response> call;
         final Traffic traffic;
-        /** A crowded server asks for rarer pings. So many ticks after each message then do not count as quiet. */
-        int graceTicks;
-
-        int graceLeft;
+        final Grace grace = new Grace();
 
         /** Since its last message, and the grace after that. */
         int quietTicks;
@@ -414,12 +411,7 @@ final class Link {
         }
 
         boolean spendsGrace() {
-            if (graceLeft == 0 || (graceLeft % PING_TICKS == 0 && servers.isTroubled(address))) {
-                graceLeft = 0;
-                return false;
-            }
-            graceLeft--;
-            return true;
+            return grace.spendTick() && !servers.isTroubled(address);
         }
 
         void stayedQuiet() {
@@ -477,11 +469,11 @@ final class Link {
                 aliases.clear();
                 endSearch();
             }
-            quietTicks = 0;
             if (response.getPingAfterMs() > 0) {
-                graceTicks = Math.max(0, Loop.ticks(response.getPingAfterMs()) - PING_TICKS);
+                grace.advise(Loop.ticks(response.getPingAfterMs()) - PING_TICKS);
             }
-            graceLeft = graceTicks;
+            grace.heard(quietTicks >= PING_TICKS);
+            quietTicks = 0;
             if (current == this) {
                 for (Completed run : response.getCompletedList()) {
                     outcomes += run.getStepsCount();
