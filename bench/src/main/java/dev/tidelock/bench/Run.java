@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -73,7 +74,9 @@ final class Run {
         results.transcript.noteFillsAtStart(status.fills(connectors));
         try {
             options.say("opening " + members.size() + " clients");
+            long openingNanos = System.nanoTime();
             open(members, results, status);
+            options.say(String.format(Locale.ROOT, "opened them in %.1f s", (System.nanoTime() - openingNanos) / 1e9));
             Timeline timeline = drive(members, results, history);
             options.say("draining");
             all(Actor::drain);
