@@ -31,7 +31,22 @@ What can be known is whether the item blocks anything. If the put fails with eve
 50 bad puts cost a pool of three nothing, where they cost all three. A good item that arrives later suits the put, and the count then runs. 
 
 A lone item, a full buffer and a pool of over 256 still went by the count, so ten bad puts cost a good item. Now the items that wait at the buffer's writing end are tried too, with the last put that gave up there, since a writer
-that polls may never wait at the right moment. Of a long buffer, the next 256 and the newest are tried: once its producer is mended, the newest is good. The count remains where those items are on disk or another shard, or pass an expression or a merger.
+that polls may never wait at the right moment. Of a long buffer, the next 256 and the newest are tried: once its producer is mended, the newest is good. The count remained where those items were on disk or another shard, or passed an expression or a merger.
+
+**What cannot be seen proves nothing.** Each of those patches made one more place visible, and left "unseen" meaning "guilty". It now means "refuse the put", and each such refusal sends for evidence. `Sampler` follows the
+items' way backwards, through cuts, disks, halves of buffers, delays and the regions that fill them. `Alternatives` replays the step's expressions on the samples. An item goes only after ten refusals, and only when
+a sample suits the put in its place. A late or lost answer costs more refusals, and never an item.
+
+| Option | Verdict |
+|---|---|
+| Put samples into every offer | It would cost the path of a put. |
+| Compare the shapes of items, and evaluate nothing | It misses `a / (a * b)` with a `b` of 0. |
+| Pass the doubtful item over | Buffers keep their order. |
+
+Two cases stay, since the cluster sees the same whichever side is wrong. In a pool of `1` and `"x"`, puts of texts cost the `1`. And nobody knows what a full `join` or `jobs` would give next, so there ten refusals suffice.
+Of a long buffer, only about the next 256 items and the newest are tried.
+
+**Two acknowledged items.** One must go at once. It was always the older, so one queued text emptied a whole pool of numbers. Now an item that has outlasted one such failure goes at its next.
 
 **A running total is never a suspect beside an item.** Emptying it would silently start it again.
 

@@ -1,10 +1,12 @@
 package dev.tidelock.automaton;
 
+import com.google.common.primitives.Ints;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.lang.ref.SoftReference;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -29,6 +31,13 @@ final class Blame {
             int origin,
             ExpressionException failure) {}
 
+    /** The acknowledged items of these ends may be at fault as well as the one that was blamed. */
+    record Doubt(Evaluation evaluation, List<Integer> suspects) {}
+
+    /** A few stray puts cost no item, whatever waits behind it. */
+    private static final int PUTS_SPARED = 10;
+
+    private final Strikes strikes = new Strikes();
     private final Flow flow;
     private final Circuit circuit;
     private final Ages ages;
@@ -61,37 +70,39 @@ final class Blame {
             suspects = finding.missedLookUp() || unproven.isEmpty() ? items(failed, finding, _ -> true) : unproven;
         }
         int blamed = suspects.isEmpty() ? failed.origin() : first(suspects.stream());
-        int other = isPut(blamed) ? first(unproven.stream().filter(end -> !isPut(end) && !stays(end))) : Circuit.NONE;
-        boolean cleared = other != Circuit.NONE
-                && unproven.cardinality() <= 2
-                && !hasRivals(failed, other)
-                && blocksNothing(failed, other);
-        return new Colouring.Failure(blamed, cleared ? Circuit.NONE : other, fault);
+        int[] others = unproven.stream()
+                .filter(end -> end != blamed && !isPut(end) && !stays(end))
+                .toArray();
+        return new Colouring.Failure(blamed, others.length == 0 ? null : new Doubt(failed, Ints.asList(others)), fault);
     }
 
-    /** Whether another step might make an argument that came from this end from another. */
-    private boolean hasRivals(Evaluation failed, int end) {
-        return failed.terms().stream().anyMatch(term -> {
-            Provenance argument = new Provenance(flow);
-            argument.trace(failed.atom(), term, List.of());
-            return argument.ends.get(end) && argument.hasAlternatives;
-        });
-    }
-
-    /** Whether the evaluation fails with every item behind the buffer's first too, so that setting that one aside would not help. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean blocksNothing(Evaluation failed, int end) {
-        Value item = flow.item(end);
-        List<Value> behind =
-                flow.view instanceof View.Actual actual ? actual.ends().itemsBehind(end) : null;
-        return behind != null
-                && (behind.isEmpty() || failed.arguments().stream().anyMatch(argument -> argument == item))
-                && behind.stream()
-                        .noneMatch(next -> succeeds(
-                                failed.expression(),
-                                failed.arguments().stream()
-                                        .map(argument -> argument == item ? next : argument)
-                                        .toArray(Value[]::new)));
+    /**
+     * The end whose item is to go in place of the blamed one, or none.
+     *
+     * <p>Beside a put, that is an item which has met {@link #PUTS_SPARED} others and is seen to keep out one that suits this put. What cannot
+     * be seen proves nothing, so {@code sampled} gets the sources of which the next verdict needs samples. Between acknowledged items one
+     * must go at once, and that is one which has failed before, so no bad item costs more than one good one.
+     */
+    int overrule(int blamed, Doubt doubt, BitSet sampled) {
+        int spared = isPut(blamed) ? PUTS_SPARED : 1;
+        List<Integer> due = doubt.suspects().stream()
+                .filter(end -> strikes.add(end, flow.item(end), flow.item(blamed)) > spared)
+                .toList();
+        if (!isPut(blamed)) {
+            return first(due.stream().mapToInt(end -> end));
+        }
+        Ends ends = !due.isEmpty() && flow.view instanceof View.Actual actual ? actual.ends() : Ends.IDLE;
+        Alternatives alternatives = new Alternatives(flow, blamed, ends::sample);
+        Evaluation failed = doubt.evaluation();
+        List<Integer> inTheWay = alternatives.results(failed.atom(), failed.expression(), failed.terms()).stream()
+                .map(success -> doubt.suspects().stream()
+                        .filter(end -> !success.kept().get(end))
+                        .toList())
+                .filter(replaced -> !replaced.isEmpty())
+                .min(Comparator.comparingInt(List::size))
+                .orElse(alternatives.unforeseen ? due : List.of());
+        sampled.or(alternatives.sources);
+        return first(inTheWay.stream().filter(due::contains).mapToInt(end -> end));
     }
 
     /**

@@ -41,12 +41,8 @@ final class Colouring {
         private int results;
     }
 
-    /**
-     * An expression failed, and the item of the end {@code origin} is blamed.
-     *
-     * @param suspect if that is a put, and an acknowledged item may as well be at fault: its end. Otherwise none.
-     */
-    record Failure(int origin, int suspect, Step.Fault fault) {}
+    /** An expression failed, and the item of the end {@code origin} is blamed. */
+    record Failure(int origin, Blame.@Nullable Doubt doubt, Step.Fault fault) {}
 
     private static final Mark EMPTY = new Mark();
 

@@ -3,6 +3,7 @@ package dev.tidelock.automaton;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,6 @@ final class Effects {
     private final Circuit circuit;
     private final Ends ends;
     private final int[] deadLetterEnds;
-    private final Strikes strikes = new Strikes();
 
     Effects(Circuit circuit, Ends ends) {
         this.ends = ends;
@@ -107,8 +107,7 @@ final class Effects {
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure =
-                        new Colouring.Failure(step.end(use), Circuit.NONE, new Step.Fault("", whyTooLarge(flow, step)));
+                var failure = new Colouring.Failure(step.end(use), null, new Step.Fault("", whyTooLarge(flow, step)));
                 flow.colouring.failure = failure;
                 return setAside(flow, failure, step);
             }
@@ -119,17 +118,16 @@ final class Effects {
     /** Describes the step that sets aside an item on which an expression failed, or returns false if it must wait. */
     boolean setAside(Flow flow, Colouring.Failure failure, Step step) {
         int origin = failure.origin();
+        BitSet sampled = new BitSet(0);
+        int other = failure.doubt() == null ? Circuit.NONE : flow.blame.overrule(origin, failure.doubt(), sampled);
+        if (other != Circuit.NONE && moveToDeadLetters(flow, other, failure.fault(), step)) {
+            return true;
+        }
         if (circuit.end(origin).kind() != End.Kind.PUT) {
             return moveToDeadLetters(flow, origin, failure.fault(), step);
         }
-        int suspect = failure.suspect();
-        if (suspect != Circuit.NONE
-                && strikes.isOut(suspect, flow.item(suspect), flow.item(origin))
-                && moveToDeadLetters(flow, suspect, failure.fault(), step)) {
-            return true;
-        }
         remove(flow, origin, step);
-        step.refuse(failure.fault().error());
+        step.refuse(failure.fault().error(), sampled);
         return true;
     }
 

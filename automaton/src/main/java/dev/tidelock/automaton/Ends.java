@@ -1,5 +1,6 @@
 package dev.tidelock.automaton;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface Ends {
     /** See {@link #groupRoom}. */
     int AMPLE = Integer.MAX_VALUE;
+
+    /** In a {@link #sample}: the source's items keep others from being made, whose values nobody can know yet. */
+    Value UNFORESEEN = new Value(ByteString.copyFromUtf8("\0unforeseen"), true);
 
     /** None is ready, and that is certain. */
     Ends IDLE = new Ends() {
@@ -80,11 +84,11 @@ public interface Ends {
     Value item(int end, int choice);
 
     /**
-     * The items that a ready buffer's first keeps waiting, in the buffer or before it. Of very many, it gives the next ones and the
-     * newest. Null if they cannot be seen. It is read only after an expression has failed.
+     * Some of the items that a source has or is yet to get. It is empty until a {@linkplain Step#sourcesToSample step} or
+     * {@link Automaton#arrivals} has asked for it, and may be stale.
      */
-    default @Nullable List<Value> itemsBehind(int end) {
-        return null;
+    default List<Value> sample(int end) {
+        return List.of();
     }
 
     /** The content of a ready cell; null if it is empty. */

@@ -22,9 +22,6 @@ final class Provenance {
     /** The cells among them that are an atom's own state, such as a running total. */
     final BitSet state = new BitSet();
 
-    /** Whether another step might make the values from other ends. */
-    boolean hasAlternatives;
-
     private final Flow flow;
     private final Circuit circuit;
     private final Set<Trail> seen = new HashSet<>();
@@ -55,9 +52,6 @@ final class Provenance {
         switch (trail.term()) {
             case Term.Input(int index) -> {
                 int node = circuit.nodeOf[circuit.firstWire[atom] + index];
-                hasAlternatives |= circuit.writers[node].length > 1
-                        || circuit.kind[atom] == Kind.PRIORITY_MERGER
-                        || (circuit.kind[atom] == Kind.RULES && circuit.rules(atom).rows.length > 1);
                 followWire(flow.colouring.writer[node], trail.path());
             }
             case Term.Memory(int cell) -> {

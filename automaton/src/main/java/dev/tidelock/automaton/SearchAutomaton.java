@@ -115,6 +115,17 @@ final class SearchAutomaton implements Automaton {
     }
 
     @Override
+    public Arrivals arrivals(int sink, Ends others, Patience patience) {
+        Effort own = new Effort();
+        own.begin(patience);
+        Alternatives alternatives = new Alternatives(circuit, others, own);
+        List<Value> items = alternatives.at(circuit.firstNode(sink)).stream()
+                .map(Alternatives.Option::value)
+                .toList();
+        return new Arrivals(alternatives.unforeseen ? List.of(Ends.UNFORESEEN) : items, alternatives.sources);
+    }
+
+    @Override
     public boolean hasJoins() {
         return hasJoins;
     }
@@ -395,8 +406,8 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
-        public @Nullable List<Value> itemsBehind(int end) {
-            return ends.itemsBehind(end);
+        public List<Value> sample(int end) {
+            return ends.sample(end);
         }
 
         @Override

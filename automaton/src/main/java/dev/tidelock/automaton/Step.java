@@ -3,9 +3,11 @@ package dev.tidelock.automaton;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A step that the automaton found, told by its effect on ends. It is overwritten by the next search. */
@@ -30,6 +32,7 @@ public final class Step {
     private boolean wantsOptions;
     private boolean proposal;
     private @Nullable String refusal;
+    private @Nullable BitSet toSample;
     private @Nullable Fault fault;
     private long mostGivenBytes = MOST_BYTES;
 
@@ -140,6 +143,11 @@ public final class Step {
         return refusal;
     }
 
+    /** For a {@link #refusal}: the sources whose {@linkplain Ends#sample samples} could show that another item is at fault. */
+    public IntStream sourcesToSample() {
+        return toSample == null ? IntStream.empty() : toSample.stream();
+    }
+
     /** If not null, the step moves the item of its first use to the dead letters, which are its second. */
     public @Nullable Fault fault() {
         return fault;
@@ -190,7 +198,8 @@ public final class Step {
         fault = found;
     }
 
-    void refuse(String cause) {
+    void refuse(String cause, BitSet sources) {
+        toSample = sources;
         refusal = cause;
     }
 }

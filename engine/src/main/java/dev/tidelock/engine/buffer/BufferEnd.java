@@ -29,7 +29,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class BufferEnd extends OwnEnd {
     /** How long it waits for a coordinator that it has had to refuse, if no decision comes from that. */
     private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Each refused put may cost an evaluation for each. */
-    private static final int MOST_ITEMS_TRIED = 256;
 
     private static final BufferEnd[] NO_ENDS = {};
     /** Items are a backlog once the first has waited so long. */
@@ -110,6 +106,11 @@ public final class BufferEnd extends OwnEnd {
         weigh();
         lane.refresh();
         changed();
+    }
+
+    /** Null unless the buffer is whole. */
+    public @Nullable BufferEnd otherEnd() {
+        return twin;
     }
 
     public boolean isSplit() {
@@ -217,31 +218,6 @@ public final class BufferEnd extends OwnEnd {
                 && yielding == null
                 && !awaitsDisk()
                 && !(kind() == End.Kind.PUSH && isOverLimit());
-    }
-
-    @Override
-    public @Nullable List<Value> itemsBehind() {
-        if (kind() != End.Kind.POP || lane.hasMore()) {
-            return null;
-        }
-        long second = Math.max(lane.cursor, lane.position()) + 1;
-        long end = store.items().end();
-        boolean full = end >= placesLimit() || (twin != null && twin.isOverLimit());
-        // A later item shows that the way in is open, so any that is yet to come will be seen here.
-        List<Value> outside = full || second >= end ? itemsKeptOut() : List.of();
-        long newest = Math.max(second + MOST_ITEMS_TRIED, end - 1);
-        LongStream tried =
-                LongStream.concat(LongStream.range(second, end).limit(MOST_ITEMS_TRIED), LongStream.range(newest, end));
-        return outside == null
-                ? null
-                : Stream.concat(tried.mapToObj(lane::item), outside.stream()).toList();
-    }
-
-    private @Nullable List<Value> itemsKeptOut() {
-        if (twin == null || coupling != null) {
-            return null;
-        }
-        return twin.region.waitingItems(MOST_ITEMS_TRIED);
     }
 
     @Override

@@ -86,6 +86,8 @@ public abstract class LiveEnd {
     /** The number of the last round to hold the end. */
     public long lastRound;
 
+    private @Nullable Sample sample;
+
     // Kept by the region's offers.
     public final List<Lane> unreportedLanes = new ArrayList<>(0);
     public boolean unreported;
@@ -186,9 +188,16 @@ public abstract class LiveEnd {
         return uses > 0 ? heldContent : settledContent();
     }
 
-    /** See {@link dev.tidelock.automaton.Ends#itemsBehind}. */
-    public @Nullable List<Value> itemsBehind() {
-        return null;
+    /** See {@link Ends#sample}. */
+    public List<Value> sampledItems() {
+        return sample == null ? List.of() : sample.items();
+    }
+
+    public Sample sample() {
+        if (sample == null) {
+            sample = new Sample(this);
+        }
+        return sample;
     }
 
     /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */

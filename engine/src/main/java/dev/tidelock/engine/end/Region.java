@@ -16,12 +16,9 @@ import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
-import dev.tidelock.model.Value;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +49,8 @@ public abstract class Region {
 
     private final int firstEnd;
     private final boolean readsItems;
-    private final boolean fillsBuffers;
     private final Chore run;
     private @Nullable Set<End.Kind> savingKinds;
-    private @Nullable SoftReference<Value> lastUnserved;
     private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
 
@@ -67,8 +62,6 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.fillsBuffers =
-                fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE);
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
@@ -152,32 +145,8 @@ public abstract class Region {
         return savingKinds.contains(kind);
     }
 
-    /** A put has timed out or been withdrawn. */
-    public void noteUnserved(Value put) {
-        if (fillsBuffers) {
-            lastUnserved = new SoftReference<>(put);
-        }
-    }
-
-    /**
-     * What may be waiting to enter this region's buffers: each source's first item, and the last put that gave up. Null if that
-     * cannot be seen here, or if there is more of it than {@code most}.
-     */
-    public @Nullable List<Value> waitingItems(int most) {
-        if (isCut() || own.ends.size() > most) {
-            return null;
-        }
-        List<Value> items = new ArrayList<>(0);
-        Optional.ofNullable(lastUnserved).map(SoftReference::get).ifPresent(items::add);
-        for (LiveEnd end : own.ends) {
-            for (Lane lane = end.kind().source() ? end.first() : null;
-                    lane != null && items.size() <= most;
-                    lane = lane.next) {
-                items.add(lane.item(lane.cursor));
-            }
-        }
-        return items.size() > most || awaitsDisk() || (readsItems && !items.isEmpty()) ? null : items;
-    }
+    /** Has the source's {@link Sample} renewed, now or in later turns. */
+    public void renewSample(LiveEnd source) {}
 
     /** Whether an item's content can decide if it has a step. */
     public boolean readsItems() {

@@ -103,6 +103,11 @@ public final class KeyedBuffer extends Region {
         listing.collect();
     }
 
+    /** The hidden end by which it reads its first input's queue. */
+    public BufferEnd firstInlet() {
+        return hiddenEnds.get(1);
+    }
+
     /** From 0 to 1. It counts as full while its table has no memory. */
     public double fullness() {
         return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());

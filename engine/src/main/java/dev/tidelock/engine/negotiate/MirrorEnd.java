@@ -214,6 +214,9 @@ final class MirrorEnd extends LiveEnd {
 
         void update(Messages.LaneOffer offer) {
             boolean servedByOthers = isFree() && offer.getPosition() > cursor;
+            if (offer.getLimit() < limit) {
+                noteUnserved();
+            }
             limit = offer.getLimit();
             lanesWithMore += Boolean.compare(offer.getMore(), more);
             more = offer.getMore();
@@ -231,6 +234,9 @@ final class MirrorEnd extends LiveEnd {
                 }
                 index++;
             }
+            if (offer.getClosing() > 0) {
+                noteUnserved();
+            }
             refresh();
             if (servedByOthers && isFree()) {
                 goToBack();
@@ -240,8 +246,13 @@ final class MirrorEnd extends LiveEnd {
             }
         }
 
-        void moveTo(long position) {
+        private void noteUnserved() {
+            if (kind() == End.Kind.PUT && limit > position()) {
+                sample().noteUnserved(item(position()));
+            }
+        }
 
+        void moveTo(long position) {
             items.dropBefore(position);
         }
 

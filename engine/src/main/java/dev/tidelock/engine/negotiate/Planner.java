@@ -80,6 +80,9 @@ final class Planner {
         while (view.finder.next(coordinator.wantsOptions())) {
             if (view.attempts.admit(view.finder.step)) {
                 view.automaton.accept();
+                if (view.finder.step.refusal() != null) {
+                    view.finder.step.sourcesToSample().mapToObj(view::end).forEach(region::renewSample);
+                }
                 return true;
             }
         }

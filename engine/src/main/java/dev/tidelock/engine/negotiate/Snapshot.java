@@ -34,7 +34,7 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
-            @Nullable List<Value> behind,
+            List<Value> sample,
             @Nullable Value cell,
             int cellRoom) {}
 
@@ -104,8 +104,8 @@ final class Snapshot implements Ends {
     }
 
     @Override
-    public @Nullable List<Value> itemsBehind(int end) {
-        return states.get(end).behind();
+    public List<Value> sample(int end) {
+        return states.get(end).sample();
     }
 
     Lane lane(int source, int choice) {
@@ -179,7 +179,7 @@ final class Snapshot implements Ends {
                 !view.drops(index),
                 view.since(index),
                 heads,
-                end.itemsBehind(),
+                view.sample(index),
                 content(index),
                 view.cellRoom(index));
     }

@@ -166,8 +166,8 @@ final class View implements Ends {
     }
 
     @Override
-    public @Nullable List<Value> itemsBehind(int end) {
-        return ends[end].itemsBehind();
+    public List<Value> sample(int end) {
+        return ends[end].sampledItems();
     }
 
     @Override

@@ -141,7 +141,7 @@ public final class LivePart {
         }
     }
 
-    void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {
+    public void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {
         context.links.send(whereabouts.shardOf(neighbour), whereabouts.address(message, neighbour), urgency);
     }
 

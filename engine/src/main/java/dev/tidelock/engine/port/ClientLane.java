@@ -348,7 +348,7 @@ public final class ClientLane extends Lane {
 
     void noteUnserved(Request request) {
         if (request.value != null) {
-            port.region.noteUnserved(request.value);
+            port.sample().noteUnserved(request.value);
         }
     }
 

@@ -56,6 +56,7 @@ final class AssembledPart {
     private final Map<String, KeyedBuffer> keyed = new LinkedHashMap<>(0);
     private final Buffers buffers;
     private final Set<Integer> gone = new HashSet<>(0);
+    private @Nullable Sampler sampler;
 
     AssembledPart(LivePart live, Quarters quarters) {
         this.live = live;
@@ -233,6 +234,7 @@ final class AssembledPart {
         switch (message.getBodyCase()) {
             case TIME -> live.clock.receive(neighbour, message.getTime());
             case REVISION -> live.revisions.receive(neighbour, message.getRevision());
+            case SAMPLING -> sampler().receive(message.getRegion(), message.getSampling());
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation().receive(neighbour, message);
@@ -241,6 +243,13 @@ final class AssembledPart {
 
     private Stream<AssembledRegion> cutRegions() {
         return regions.values().stream().filter(Region::isCut);
+    }
+
+    private Sampler sampler() {
+        if (sampler == null) {
+            sampler = new Sampler(live, regions, keyed, buffers);
+        }
+        return sampler;
     }
 
     private void giveUpMemory() {
@@ -252,7 +261,8 @@ final class AssembledPart {
         Map<String, Buffer> definitions = new HashMap<>();
         store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
         for (Fragment fragment : store.part().fragments()) {
-            AssembledRegion region = new AssembledRegion(live, fragment, ends.size());
+            AssembledRegion region = new AssembledRegion(
+                    live, fragment, ends.size(), source -> sampler().renew(source));
             regions.put(region.id, region);
             fragment.ends().forEach(end -> addEnd(region, definitions));
             Folding.apply(region);

@@ -14,6 +14,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  * ends are ready for the first time. Most regions of a wide connector are pipes, and those three are most of their memory.
  */
 final class AssembledRegion extends Region implements Topology {
+    private final Consumer<LiveEnd> sampler;
     private @Nullable CommitProtocol commit;
     private @Nullable Negotiation negotiation;
 
-    AssembledRegion(LivePart part, Fragment fragment, int firstEnd) {
+    AssembledRegion(LivePart part, Fragment fragment, int firstEnd, Consumer<LiveEnd> sampler) {
         super(part, fragment, firstEnd);
+        this.sampler = sampler;
         if (!isPipe(fragment)) {
             var _ = negotiation();
         }
@@ -100,6 +103,11 @@ final class AssembledRegion extends Region implements Topology {
         } else if (negotiation != null) {
             negotiation.report(lane);
         }
+    }
+
+    @Override
+    public void renewSample(LiveEnd source) {
+        sampler.accept(source);
     }
 
     @Override

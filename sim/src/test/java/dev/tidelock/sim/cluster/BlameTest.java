@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,6 +178,84 @@ class BlameTest {
         assertThat(booking.deadLetters.taken).containsExactly(value("'1'"));
     }
 
+    /** Ways from free to b, each uncut and under four cuts. */
+    static Stream<Arguments> pools() {
+        return Stream.of(
+                        "fifo1(free, b)",
+                        "fifo<2>(free, b)",
+                        "fifo<9>(free, b)",
+                        "fifo1(free, x) fifo1(x, b)",
+                        "syncfifo1(free, b)",
+                        "fifo<2>(free, x) transformer<\"[value, 0][0]\">(x, b)",
+                        "transformer<\"[value]\">(free, x) fifo1(x, y) transformer<\"value[0]\">(y, b)",
+                        "filter<\"value == 2\">(free, x) filter<\"value != 2\">(free, y) fifo<9>(x, b) fifo<9>(y, b)",
+                        "delay<\"5ms\", 2>(free, b)")
+                .flatMap(pool -> Stream.of("", "free=1", "request=1", "free=2 b=1", "free=1 b=1")
+                        .map(placement -> Arguments.of(pool, placement)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("pools")
+    void whereverThePoolIsBadPutsCostItNothing(String pool, String placement) {
+        Booking booking = new Booking("sync(request, a) " + pool + " " + binop("a + b"), placement);
+        booking.free("1", "2", "3");
+
+        booking.request("'1'", 40);
+        booking.request("10", 3);
+        booking.cluster.run(200);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).containsExactly(json("11"), json("12"), json("13"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("pools")
+    void andItsBadItemsKeepNoGoodOneOut(String pool, String placement) {
+        Booking booking = new Booking("sync(request, a) " + pool + " " + binop("a + b"), placement);
+        booking.free("'x'", "'y'", "'z'", "2");
+
+        booking.request("1", 45);
+        booking.cluster.run(200);
+
+        assertThat(booking.deadLetters.taken).hasSize(3);
+        assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    @Test
+    void itemsOnDiskAreTriedToo() {
+        Booking booking = new Booking("sync(request, a) fifo<99>(free, b) " + binop("a + b.n"));
+        String item = "{'n': %s, 'pad': '" + "x".repeat(600_000) + "'}";
+        booking.free(Collections.nCopies(30, item.formatted("'x'")).toArray(String[]::new));
+        booking.request("1", 15);
+        assertThat(booking.deadLetters.taken).isEmpty();
+
+        booking.free(item.formatted("2"));
+        booking.request("1", 5);
+
+        assertThat(booking.deadLetters.taken).hasSize(1);
+    }
+
+    @Test
+    void aFullJoinIsNotBlockedByItsBadGroup() {
+        Booking booking = new Booking("sync(request, a) sync(free, x[1]) sync(free, x[2]) "
+                + "join<\"value\", \"1d\", 1>(x[1..2], b, late) syncdrain(late, late) " + binop("a + b.key"));
+        booking.free("'x'", "2");
+
+        booking.request("1", 12);
+
+        assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    @Test
+    void aQueuedItemThatSuitsNoneOfThePoolCostsItOneAtMost() {
+        Booking booking = new Booking(QUEUED + binop("a + b"));
+        booking.free("1", "2", "3", "4");
+
+        booking.request("'1'", 1);
+
+        assertThat(booking.deadLetters.taken).containsExactly(json("1"), value("'1'"));
+    }
+
     @Test
     void theLastSuccessTellsWhichOfTwoThatDoNotSuitIsAtFault() {
         Booking booking = new Booking(DIRECT + binop("a + b"));
@@ -237,7 +316,11 @@ class BlameTest {
         final Service deadLetters;
 
         Booking(String channels) {
-            cluster = new Lockstep("(free, request, booked) { " + channels + " sync(c, booked) }", "");
+            this(channels, "");
+        }
+
+        Booking(String channels, String placement) {
+            cluster = new Lockstep("(free, request, booked) { " + channels + " sync(c, booked) }", placement);
             pool = cluster.open("free");
             requests = cluster.open("request");
             booked = cluster.open("booked");

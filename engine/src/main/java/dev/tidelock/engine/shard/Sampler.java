@@ -1,0 +1,225 @@
+package dev.tidelock.engine.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tidelock.automaton.Ends;
+import dev.tidelock.engine.buffer.BufferEnd;
+import dev.tidelock.engine.buffer.Buffers;
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.Piece;
+import dev.tidelock.engine.end.Sample;
+import dev.tidelock.engine.keyed.KeyedBuffer;
+import dev.tidelock.engine.link.Urgency;
+import dev.tidelock.engine.link.Wire;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.Segment;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Renews the {@link Sample}s of a part's sources after a refusal whose fault could not be told. It follows the items' way backwards: to
+ * a buffer's home, its disk, its other half, and the region that fills it, whose root works out what could arrive from its own sources.
+ *
+ * <p>All futures complete within the engine's turns. What does not answer adds nothing, and is asked again after the next refusal.
+ */
+final class Sampler {
+    /** It also ends a question that goes round a ring of buffers more slowly than its askers wait. */
+    private static final int MOST_BUFFERS_BACK = 64;
+
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final LivePart part;
+    private final Map<Integer, AssembledRegion> regions;
+    private final Map<String, KeyedBuffer> keyed;
+    private final Buffers buffers;
+    private final Map<Long, CompletableFuture<List<Value>>> unanswered = new HashMap<>(0);
+
+    Sampler(LivePart part, Map<Integer, AssembledRegion> regions, Map<String, KeyedBuffer> keyed, Buffers buffers) {
+        this.part = part;
+        this.regions = regions;
+        this.keyed = keyed;
+        this.buffers = buffers;
+    }
+
+    void renew(LiveEnd source) {
+        var _ = ofSource(source, 0);
+    }
+
+    void receive(int region, Messages.Sampling message) {
+        if (message.getRouteList().getLast() != part.store.part().shard()) {
+            send(region, message.toBuilder());
+        } else if (message.getAnswers()) {
+            answer(
+                    message.getId(),
+                    message.getItemsList().stream().map(Wire::value).toList());
+        } else {
+            var _ = asked(region, message)
+                    .thenAccept(items -> send(
+                            region,
+                            Messages.Sampling.newBuilder()
+                                    .addAllRoute(message.getRouteList().reversed())
+                                    .setId(message.getId())
+                                    .setAnswers(true)
+                                    .addAllItems(items.stream().map(Wire::item).toList())));
+        }
+    }
+
+    private CompletableFuture<List<Value>> asked(int regionId, Messages.Sampling question) {
+        int depth = question.getBuffersBack();
+        if (!question.getBuffer().isEmpty()) {
+            BufferEnd half = buffers.endOfHalf(question.getBuffer());
+            return both(stored(half.store.items()), entering(half, depth));
+        }
+        AssembledRegion region = regions.get(regionId);
+        Piece home = region == null ? null : region.piece(question.getShard());
+        if (home == null) {
+            return completedFuture(List.of());
+        }
+        LiveEnd end = home.offeredEnds().get(question.getEnd());
+        return end.kind().source() ? ofSource(end, depth) : arrivals(end, depth);
+    }
+
+    private CompletableFuture<List<Value>> ofSource(LiveEnd source, int depth) {
+        Sample sample = source.sample();
+        if (sample.renewing || !part.isAlive()) {
+            return completedFuture(sample.items());
+        }
+        long head = sample.head();
+        List<Value> atHand = sample.atHand();
+        if (sample.items().isEmpty()) {
+            sample.set(atHand, head);
+        }
+        sample.renewing = true;
+        return both(completedFuture(atHand), outOfSight(source, depth)).thenApply(items -> {
+            sample.renewing = false;
+            sample.set(items, head);
+            return items;
+        });
+    }
+
+    private CompletableFuture<List<Value>> outOfSight(LiveEnd source, int depth) {
+        if (source.kind() != End.Kind.POP || depth >= MOST_BUFFERS_BACK) {
+            return completedFuture(List.of());
+        }
+        if (!(source instanceof BufferEnd end)) {
+            return ask(source, source.piece.route, about(source, depth));
+        }
+        KeyedBuffer table = keyed.get(end.buffer.name());
+        return both(stored(end.store.items()), table == null ? before(end, depth + 1) : inside(table, depth + 1));
+    }
+
+    /** What a join or a worker will make of an item cannot be known. Only while the buffer is full does its output keep that back. */
+    private CompletableFuture<List<Value>> inside(KeyedBuffer buffer, int depth) {
+        if (buffer.store.definition instanceof Primitive.Delay) {
+            return both(stored(buffer.firstInlet().store.items()), before(buffer.firstInlet(), depth));
+        }
+        return completedFuture(buffer.fullness() == 1 ? List.of(Ends.UNFORESEEN) : List.of());
+    }
+
+    private CompletableFuture<List<Value>> before(BufferEnd reading, int depth) {
+        BufferEnd writing = reading.otherEnd();
+        return writing != null
+                ? entering(writing, depth)
+                : ask(
+                        reading,
+                        List.of(reading.buffer.readerShard(), reading.buffer.writerShard()),
+                        Messages.Sampling.newBuilder()
+                                .setBuffer(reading.buffer.name())
+                                .setBuffersBack(depth));
+    }
+
+    /** Only its region's root sees all that could enter a buffer. */
+    private CompletableFuture<List<Value>> entering(BufferEnd writing, int depth) {
+        if (writing.definition.node() == End.NO_NODE) {
+            return completedFuture(List.of());
+        }
+        List<Integer> path = ((AssembledRegion) writing.region).path();
+        return path.size() > 1 ? ask(writing, path.reversed(), about(writing, depth)) : arrivals(writing, depth);
+    }
+
+    /** The first look only finds the sources. */
+    private CompletableFuture<List<Value>> arrivals(LiveEnd sink, int depth) {
+        var negotiation = ((AssembledRegion) sink.region).negotiation();
+        var found = new CompletableFuture<List<Value>>();
+        negotiation.findArrivals(sink, (_, sources) -> {
+            var _ = CompletableFuture.allOf(sources.stream()
+                            .map(source -> ofSource(source, depth))
+                            .toArray(CompletableFuture[]::new))
+                    .thenRun(() ->
+                            negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream()))));
+        });
+        return found;
+    }
+
+    private CompletableFuture<List<Value>> stored(Items items) {
+        var loaded = completedFuture(Sample.trim(Sample.of(items.start(), items.loadedEnd(), items::at)));
+        return items.loadedEnd() == items.end()
+                ? loaded
+                : both(loaded, both(read(items, items.loadedEnd()), read(items, items.end() - 1)));
+    }
+
+    /** The item at the index, and if it is on disk the rest of its chunk. */
+    private CompletableFuture<List<Value>> read(Items items, long index) {
+        Segment segment = items.unloadedAt(index);
+        if (segment == null) {
+            return completedFuture(List.of(items.at(index)));
+        }
+        long first = index - segment.origin();
+        var read = new CompletableFuture<List<Value>>();
+        part.context
+                .host
+                .chunks()
+                .read(
+                        segment.chunk(),
+                        all -> read.complete(Sample.trim(Sample.of(first, all.size(), each -> all.get((int) each)))),
+                        () -> read.complete(List.of()));
+        return read;
+    }
+
+    private static CompletableFuture<List<Value>> both(
+            CompletableFuture<List<Value>> older, CompletableFuture<List<Value>> newer) {
+        return older.thenCombine(newer, (first, last) -> Sample.trim(Stream.concat(first.stream(), last.stream())));
+    }
+
+    private static Messages.Sampling.Builder about(LiveEnd end, int depth) {
+        return Messages.Sampling.newBuilder()
+                .setShard(end.piece.shard())
+                .setEnd(end.offeredIndex)
+                .setBuffersBack(depth);
+    }
+
+    private CompletableFuture<List<Value>> ask(LiveEnd end, List<Integer> route, Messages.Sampling.Builder question) {
+        long id = part.context.ticket();
+        var answer = new CompletableFuture<List<Value>>();
+        unanswered.put(id, answer);
+        part.context.timers.after(ANSWER_NANOS, () -> answer(id, List.of()));
+        send(end.region.id, question.addAllRoute(route).setId(id));
+        return answer;
+    }
+
+    private void answer(long id, List<Value> items) {
+        var asker = unanswered.remove(id);
+        if (asker != null) {
+            asker.complete(items);
+        }
+    }
+
+    private void send(int region, Messages.Sampling.Builder message) {
+        List<Integer> route = message.getRouteList();
+        if (part.isAlive()) {
+            part.send(
+                    route.get(route.indexOf(part.store.part().shard()) + 1),
+                    Messages.Message.newBuilder().setRegion(region).setSampling(message),
+                    Urgency.NOW);
+        }
+    }
+}
