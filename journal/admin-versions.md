@@ -41,3 +41,51 @@ round trip. The catalog keeps one short row for each name that was ever changed.
 A later run gave 3,571. The new row was suspected, but histograms of all three servers showed 2,831 on the catalog's leader and about 1,500 on the others, and 2,883 and 1,770 on 0.3.0.
 The leader kept each row twice, in `CatalogWriter` and in `CatalogMachine`, and `Footprint` cached a map for each. Without those it is 1,566 and about 1,270.
 The script measures one fixed server, and does not say whether that led, so this is only the likely cause of the 3,571.
+
+## The methods in detail
+
+`POST /v1/METHOD`, or `Admin.Call` in [admin.proto](../client/src/main/proto/tidelock/v1/admin.proto) with the same JSON.
+Any server answers. A failure is `{"error"}` with 400, 404, 409 (refused: nothing changed), 412 (see below) or 503 (it may have taken
+effect, and is safe to repeat). A field marked `?` is optional, and one of the wrong type gets 400.
+
+A change names in `ifVersion` the version of the connector, server, shard, balancer or upgrade that it is meant for. Each change replaces that version, even one
+that is refused, so a late copy never acts after a later call. The commands and the Java library fill it in.
+
+- The version is an opaque string. A 412 gives the present one, as do `status` (for each server and connector), `describe`, `deploy` and `balancer`.
+- Without it, `deploy` can make a connector of a new name, find that one is unchanged, or show a difference. `recover` needs it only with `confirm`.
+- After a 503 or a lost answer, send the same request with the same version. It gets its first answer, until 256 other changes have been made; then 412.
+- Callers that may ask the same at once can each add an `id`, of up to 64 characters. Otherwise their calls count as one.
+
+| Method | Request | Reply |
+|---|---|---|
+| `status` (also `GET`) | `connector?` | `answeredBy`, the `level` of formats, `servers` with their `version`, `newestLevel` and `certificate`, `underReplicated`, `unavailable`, `catalog`, `shards`, and `connectors` with their `ports`, `fragments`, `buffers`, [`backlogs`](../docs/operations.md#watching) and `problems`. A buffer's `fullness`, from 0 to 1, is the greater of the shares of its places and of its bytes in use. A problem is a buffer at a limit other than its places, a port that turns new clients away, or a part outside its site. |
+| `top` | | `connectors: [{name, putsPerSecond, takesPerSecond, stepsPerSecond, bufferedItems, bufferedBytes, deadLetters, fill, backlogs, servers, complete}]` and `servers: [{id, site, stepsPerSecond, cpu, load, speed, bufferedItems, bufferedBytes}]`, [busiest first](../docs/operations.md#moving-and-balancing), with `cpu` and `load` in cores; `balancing`; `moves`. What is not known is `null`. |
+| `balancer` | `on?` | `on` |
+| `why` | `port` | `causes: [{kind, name, server, text}]`, nearest first; the connector's `backlogs` |
+| `inspect` | `connector`, `limit?`, `asText?`, `key?` | `buffers` and `deadLetters` with their `fill` and oldest `items`; likewise the `cells` that hold something other than their initial content; `ports` with each client's `done`, `nextSeq`, `waiting` and `missingSeq`; `unreachable` |
+| `describe` | `connector` | The flat `connector`; its `settings`; `nodes` with their region, shard and server; `ends` with their counts; `unreachable` |
+| `deploy` | `name`, `connector`, `placement?`, `settings?` (`patienceMs?`, `maxBytes?`), `force?`, `confirm?`, `keep?`, `drop?`, `reuse?` | `changed`, `applied`, `difference`, `ports`, `channels`, `regions`, `fragments` |
+| `purge` | `connector`, `buffer` | `dropped` |
+| `dead-list` | `connector`, `after?`, `asText?` | About 1 MiB of `letters: [{id, value, buffer, expression, error, at}]`, and `next`, which is the `after` of the next page, or null |
+| `dead-retry`, `dead-drop` | `connector`, `ids` | How many are `done`, how many `stayed`, and the `unknown` ids |
+| `undeploy` | `name`, `force?`, `forget?` | `dropped`, which is 0 if another call has been told of those items |
+| `move` | `connector`, and `to` or `release` | `keptAt`, `moved`, `message` |
+| `backup`, `backup-…`, `restore-…` | The calls of the [two commands](../docs/operations.md#backups) | See [Backup](../cluster/src/main/java/dev/tidelock/cluster/api/Backup.java) and [Restore](../cluster/src/main/java/dev/tidelock/cluster/api/Restore.java). |
+| `drain`, `demote` | `server`, `undo?` | `message` |
+| `remove` | `server` | `message` |
+| `upgrade` | `finish?` | `level`, `canFinish`, `message` |
+| `adopt` | `confirm?` | `cluster` (its new id), `servers`, `missing`, `message`. Without `confirm`, it is refused with what it would do. |
+| `recover` | `shard` and `server`, or `all`; `confirm?`, `risk?` | `shards`, the `connectors` that may have lost something, `message`. Without `confirm`, it is refused with a statement of the risk. With that statement as `risk`, it is refused again if the risk has changed. |
+
+`status`, `why`, `inspect` and `describe` also have `unconfirmed`. It is true if the catalog did not confirm the server's view within a second, so that
+a connector may have been deployed, changed or undeployed without its knowing. The commands and the console then say so.
+
+An item's `value` is the JSON text that was put, or with `asText` a string that holds it. Opaque bytes are `{"base64": "…"}`, with `"opaque": true`.
+`unreachable` names the shards that did not answer. A `fill` that depends on one is null, and its ports and ends are left out.
+
+`deploy` takes a compiled connector, in the form that `describe` returns; `tidelock deploy` compiles Treo to it. A change
+to a deployed connector is applied only with `confirm`.
+
+`POST /v1/trace {"connector"}` streams saved steps as JSON Lines, and `Admin.Trace` as messages:
+`{"step", "negotiated", "server", "uses": [{"kind", "name", "value"}], "skipped"}`. A slow reader never holds the
+connector up: `skipped` counts the steps that were missed before this one, also at a failover, a move or a change.

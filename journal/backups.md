@@ -59,3 +59,10 @@ Refusing deploys after an interrupted restore was chosen over letting a deploy c
 `backup_survives_its_server` sent 1.3 MB in most runs and 3.9 MB in some. The failover in that script was blamed at first. But a backlog's tail is saved as records, and is sent again as a chunk once it is sealed.
 At 60 MB, chunks had grown to 3 MiB, and the script's last 1 MB could complete one. That fits the figure, though it was not caught again. Chunks now grow to a 64th of the backlog instead of a 16th, which costs a large backlog 90 more chunks, or 35 KB of heap.
 A backup still sends up to one chunk again for each backlog. Rebuilding it from the folder's older records would avoid that, but the command would have to decode snapshots.
+
+## The commands in detail
+
+- A backup needs a leader for each shard. Commits pause for about a round trip. Only what the folder lacks is sent, and nothing in it is deleted, so begin a new one now and then. It holds all items unencrypted.
+- If placement rules name a site that the new cluster lacks, add `--site OLD=NEW`. A backup that is too large for the heaps, or has a file damaged or missing, is refused before anything changes. To give up the newest backup, delete its file in `finished` as well as its manifest.
+- An interrupted restore serves nothing and allows no deploy, until it is run again or given up with `restore --abandon`.
+- Items, cells, dead letters, outcomes and `done` marks return, in place of any that undeployed connectors had left. Waiting requests and holds by `move --to` do not. Old sessions and generations get an error: writers resume and go on from `nextSeq`, and readers get again what they took after the backup.

@@ -51,3 +51,39 @@ Of a long buffer, only about the next 256 items and the newest are tried.
 **A running total is never a suspect beside an item.** Emptying it would silently start it again.
 
 **Tests.** `BlameTest`. `verify` now lets a cell be set aside beside a put or a buffered item on which its expression fails.
+
+## The rules as built
+
+An expression fails on a missing field, a wrong type, opaque bytes, a filter result that is not a boolean, a result that JSON cannot hold,
+or a [limit](limits-by-design.md#limits-of-expressions-and-steps). Nothing else in that step happens.
+
+| The item came from | Then |
+|---|---|
+| a put | The put is refused, with the expression and the cause. |
+| a buffer | It moves to the connector's `dead-letter` port. If that is full, the item waits. |
+| a cell | It moves to `dead-letter`, and the cell becomes empty. |
+| a spout or a constant | That flow is impossible. |
+
+An item is set aside only when the rest of its step could fire, so an expression on a branch that is shut condemns nothing. A
+transformer's branch is shut while its output is. A filter's is not, since it might drop the item.
+
+If an expression reads several items, only the one at fault is blamed, also when an earlier expression of the step has combined them:
+
+| The operation that fails | At fault |
+|---|---|
+| Reads one item, as at a missing field | That item. |
+| Has an operand that nothing would suit, such as a text in a product or a divisor of 0 | That operand's item. |
+| Has two operands that only do not suit each other, such as `1 + "1"` | The one that would also have spoilt the expression's last success, if its server remembers one. |
+
+Where that does not tell, a put is refused. An acknowledged item that nothing shows to be good is set aside only if it blocks others: ten puts were refused beside it
+that would have suited an item behind it, or one that waits to enter its buffer. Those items cannot be tried if they are on disk or another shard, pass another expression on their way, or meet a merger.
+Any ten puts then count. Without a put, a buffer's item goes before a cell's, and the older before the younger. A cell
+that is computed from itself, such as a running total, is blamed only if the expression reads no other item.
+
+## Sending letters back
+
+Mend the connector, and `dead retry CONNECTOR --all` moves each to the tail of its buffer, exactly once, also if a change has renamed that. One that fails again gets a new id.
+`dead drop` drops letters. Both take ids or `--all`, and pause the connector as a change does, once for each MiB of letters.
+
+A `delay`'s letter waits afresh, and that of a `join` or `jobs` returns to the output that gave it. One from `work` is only removed, since its job never left.
+A letter stays if its buffer or cell is full or gone, or if it has over 2 MiB. The command then exits with 1.

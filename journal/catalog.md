@@ -105,3 +105,83 @@ alone, and grow with no change to its command line.
 
 A cluster that grew from one seed under 0.1 runs on, with a warning at each start. A lone seed with `--expect N` still founds if N - 1 servers
 with empty folders call on it while all the old ones are down; nothing tells that from a new installation.
+
+## Founding a cluster
+
+| Option | Meaning |
+|---|---|
+| `--seeds` | The peer addresses (`--listen`'s port + 2) of three servers, best at three sites. They found the cluster, and later servers find it through them. |
+| `--expect` | A new cluster makes its shards when this many servers have joined, or 60 s after the last one did. Copies then start in the right place. It has no effect later. |
+| `--site`, `--machine` | What fails together. Servers on one host need the same `--machine`. |
+| `--replace-after` | How long a server may be silent before its copies are made again elsewhere. Default 1 minute. An election of the catalog does not restart the count. Use one value everywhere. |
+
+Servers may start in any order. A cluster is founded only when every seed answers that it knows of none, so a seed that has lost its disk
+rejoins. With only one seed:
+
+| Its options | It starts empty | Other servers |
+|---|---|---|
+| No `--expect`, or no `--seeds` at all | It founds a cluster of one. | They wait, and their logs say why. To grow, restart it with its own peer address and two new servers' in `--seeds`. It serves again once they are up. |
+| `--expect N` | It waits until one server brings the catalog, or all N are there with empty folders. | They join. |
+
+The data folder holds `catalog.json.gz` (this server's view of the catalog), `groups/` (its copies), `seal-*` (which shows whether the folder is a copy) and `lock`. A server refuses a
+folder that is in use, belongs to another id, or has a format that it does not know.
+
+### Shards and copies
+
+Each server that is not [in reserve](../docs/three-sites.md#many-servers-on-one-machine) is the home of one **shard**, which runs fragments of many connectors and has three copies. The **catalog** (shard 0) records
+servers, shards and deployments. Copies go to different machines first, then to different sites, then to the servers that hold fewest.
+
+| Cluster | Copies | Survives |
+|---|---|---|
+| One server | 1 | A restart, but not a lost disk. |
+| Two servers | 2 | One lost disk. It stops while either server is down. |
+| Three or more machines, at one or two sites | 3 | Any one machine. |
+| Three or more sites | 3, one at each of three sites | Any one machine or site. |
+
+A `durability: site` rule gets shards of its own, with all copies at that site. It is refused if the site has fewer than three machines.
+
+Steps and failovers do not need the catalog, though a shard whose copies [all restart](../docs/operations.md#folders-that-were-put-back) does. While it has no leader, `deploy`, `undeploy`, `move`, `demote`, `drain` and `remove` fail after 5 s
+and no copy is replaced.
+
+## Repairs and membership
+
+| Event | What happens | What to do |
+|---|---|---|
+| A server crashes, pauses or is cut off. | Another copy leads its shard. With three sites, that one is at another site. | Nothing. |
+| It comes back, with its disk, an old one or none. | It learns the catalog from its peers and catches up. 3 s later, having replayed its log, it leads its shard again. If the shard is busy, it first warms up for 3 to 20 s, by sending itself made-up puts on a loopback port that admits nobody else. Each return that lasts under a minute doubles that wait, up to 96 s. | Nothing. |
+| It comes back without its backlogs. | It votes again within seconds, and fetches them at up to 128 MiB/s, resuming after a restart. `/readyz` and `status` wait until it has them all. | Nothing. |
+| It stays away for `--replace-after`. | Its copies are made again, at its site if possible, and its shard is led there. They never go to a machine that has another copy. If it returns, its shard moves back. | `remove` it if it is gone for good. |
+| A site stays away. | The same, at the other sites. Two copies then share a site until it returns. | Raise `--replace-after` beforehand to prevent this. |
+| The link between two servers fails. | They talk through a third server that reaches both, and log a warning. | Mend the link. |
+| A disk is full or failing, or a call to it hangs for 5 s. | Nothing whose write failed counts as saved. The copies on it stop, and are tried again every 5 s. After `--replace-after` the server counts as `away`, and they are made again elsewhere. They return once the disk has gained 32 MiB. | Make room. |
+| A server stays away, or has no usable disk, from the moment that its shards are made. | After `--replace-after` they start without it, if nothing has been deployed on them. | Nothing. |
+| One server is far slower than its peers, or no client reaches it. | It [gives up its leads](../docs/operations.md#slow-servers). | Mend what `status` names. |
+| Servers are overloaded. | Puts wait, and leaders stay: [failovers get slower](../docs/promises.md#under-which-faults) instead. | Add servers, or offer less. |
+| A second copy crashes while the first is down, and has no [witness](../docs/operations.md#witnesses), as when a machine of three reboots. | The shard waits, since the restarted copy must then hear from both others before it votes. | Start the missing server, even with an empty folder. Failing that, `recover`. |
+| All servers lose power. | Each shard runs again when its three copies are back. | Start them all. |
+| An engine breaks an invariant. | The leader logs an error and hands over. Nothing acknowledged is lost. | Report the log. |
+
+Until a lost copy is replaced, its shard stops if it loses another. Lower `--replace-after` if your machines rarely come back, but keep it above
+20 s with 1,000 servers, whose reserve may take that long to find a new leader of the catalog.
+
+- **Add:** start a server with a new id and the same seeds. It gets a shard, or takes over one that a removed server left at its site.
+  The [balancer](../docs/operations.md#moving-and-balancing) moves running connectors to it from busy machines.
+- **Restart:** send SIGTERM, which hands over the shards that it leads, after up to 2 s in which their next leaders warm up. Start it, and wait for `status --check` to pass before the next.
+- **Move:** a server may restart at another address, and is let in through a seed when its old one has been silent for 4 s. Never run two servers with one id. One that restarts with another `--site` gets a new shard there, and leaves its own to the old site.
+- **Demote:** `tidelock demote s2` has it lead nothing, like a [slow server](../docs/operations.md#slow-servers), until `--undo`. That outlasts restarts, and `status --check` still passes.
+- **Drain:** `tidelock drain s4` moves every copy off it, two at a time to each other server. `--undo` lets it take copies again.
+  It is refused if no other machine can take a copy, counting the drains under way, so in a cluster of three, add the new server first.
+- **Remove:** `tidelock remove s4` drains it, running or not, and makes it stop. The id can join again with an empty folder.
+  A shard whose other copies are away too must first be [recovered](../docs/operations.md#recovering-shards).
+  After removing a seed, change `--seeds` at each server's next restart.
+
+| Log line | Meaning |
+|---|---|
+| `Looking for a new leader of shard-3: s5 has …` | A follower gave up its leader, which was silent for that long, lost its connection or resigned. |
+| `No longer leading shard-3: …` | The leader's own reason: no majority answered, its disk stalled, or it handed over. |
+| `Leading shard-3 in term 2, after … ms without a leader and … ms to take over` | The time since the old leader was last heard, and the time to start the engine. |
+| `This server stood still for … ms, with … ms of garbage collection` | The server was stopped for 250 ms or more. What was not collection was a pause or a lack of cores. |
+| `A write to the disk stood still …` | One write or fsync took 250 ms or more. |
+
+`shard-0` is the catalog. Each line about standing still ends with the heap in use and, on Linux, the machine's pressure: the share of the last 10 s
+in which work waited for a core, for memory or for a disk.

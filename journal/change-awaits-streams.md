@@ -15,3 +15,9 @@ given two commits before (`faults/delayed_or_refused/lossy_passes_redirected_tak
 
 **Cost.** A change takes as long as its slowest client needs to return. No server sees a client die between two streams, so the wait ends after 1 s. Whoever comes later gets its place back by
 `waited_ms`, as after a failover. The list is in the old leader's memory, so a failover in the change has the same effect.
+
+## The limit
+
+| Limit | Reason |
+|---|---|
+| After a change, a step may pass a redirected stream that needs over 1 s to return. Its saved requests are never passed. | No server can tell a slow client from one that has died between two streams. |

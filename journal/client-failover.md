@@ -79,3 +79,38 @@ each with under two puts a second, so nothing batches, and it completes less tha
 | 080e06c, which had 8 to 9 s on other cores | 10,060 | 32.5 s | 9 s |
 
 More threads complete more, but leave some clients behind even without a fault. This is open.
+
+## Waits that were measured with 0.3.0 and earlier
+
+`benchmarks/failover` runs Quaymark at 2,000 puts a second on nine servers at three sites (round trips of 4, 10 and 12 ms), and hits the server of
+the busiest connector. This is one run of 0.3.0 (e3b528d) on an idle 32-core machine. [Real machines](../docs/real-machines.md) has larger ones.
+
+| Event | Longest wait of any put |
+|---|---|
+| None | 92 ms |
+| kill -9 of the server | 220 ms |
+| It restarts | 170 ms |
+| It is stopped for 15 s | 561 ms |
+| It wakes | 444 ms |
+| A site is cut off, and returns | 676 ms |
+
+Clients that keep no [standby connection](../docs/clients.md#failover-and-networks) must each make one. Thousands of them on a few cores can take seconds, and the
+survivors need room for them: with 6,000 clients and three servers on four cores, waits after a kill grew to 30 s with a build of 0.2.0. That is a [known issue](../README.md#known-issues).
+
+With release 0.1.0, `benchmarks/soak` ran Quaymark at 2,000 puts a second on three servers for 30 minutes. From the tenth minute on, each server's heap after a
+collection stayed between 46 and 68 MiB, and its disk use at no more than 595 MiB.
+
+## The rules as built
+
+| The server | The client |
+|---|---|
+| answers 100 operations a second or more | keeps idle connections to the port's two other copies |
+| redirects, or closes the socket | asks both other copies, which answer as soon as one leads. Those that fail are asked again every 75 to 600 ms, and after 2 s every 250 ms to 1 s. |
+| announces a handover | connects to the next leader, and goes there first when redirected |
+| is quiet for 200 ms while answers are due | pings it |
+| is quiet for 400 ms | asks the other copies as above, keeps the old stream, and moves only when another server opens as leader |
+| does not greet a new stream on an old connection within 1 s | dials afresh |
+| sends nothing on the whole connection for 10 s | drops the socket and dials afresh |
+
+None of this withdraws a [saved request](../docs/promises.md#waiting). `cancel()` and `close()` do, and so does the death of the process while it is
+connected to a live server. If it dies during a failover, its request waits until its timeout or lease ends, or its name is opened again.

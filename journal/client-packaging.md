@@ -10,3 +10,20 @@ a package with no code. The Java client crashed beside Netty 4.1 or protobuf 4.3
 | Java | A second artifact, `tidelock-client-shaded`. | Shading `tidelock-client` itself. `Payload` shows protobuf's `ByteString`, which existing programs and the server use. |
 
 `ThrowawayCluster` still brings the server's own Netty and protobuf.
+
+## The shaded client and proxies
+
+It brings Netty 4.2, gRPC and protobuf 4. If your project has other versions of those, depend on `tidelock-client-shaded` instead, which has private copies. The release archive has it in `clients/java`.
+With it, read bytes by `Payload.toByteArray()`, and test against `tidelock up`. It does not use epoll.
+
+Like other gRPC clients in Java, it dials through `-Dhttps.proxyHost` unless `-Dhttp.nonProxyHosts` names the servers. The Python and
+TypeScript clients use no proxy.
+
+## Checks
+
+`clients/python/check` lints, runs `mypy --strict`, builds the wheel and installs it in a new environment. It uses Debian's packages,
+which `.ci/run` installs. After a change to `ports.proto`, run `clients/python/generate`. `clients/install/check` installs every client away from the checkout. `clients/conformance/check` runs one suite over all clients, as installed, against three real servers with TLS:
+a killed leader, a paused one, killed clients, tokens, and the examples under `kill -9`.
+
+`clients/typescript/check` lints, compiles strictly, and installs the packed client in an empty project. `clients/conformance/check` runs
+that copy against real servers.

@@ -30,3 +30,16 @@ The page used to learn of that only from a failed `status`, which a hung server 
 `status` rightly takes over a second while another server is silent. So the page asks `/healthz`, which needs nobody else, every 0.4 s with 2 s of patience.
 
 Values come from `inspect` as strings. A reviver had kept their digits in some browsers, but `JSON.parse` still moves keys that look like integers and drops repeated ones.
+
+## What it shows
+
+- The first page ranks connectors and servers by load or by fill, and lists the backlogs and the balancer's moves.
+- A pool of colour is a synchronous region, in the colour of the server that runs it. A red bar is a cut, and a box a buffer.
+- Choose a port to see what it waits for and who uses it, or a buffer to see its oldest items. The choice is part of the page's address. Full buffers come first.
+- The latest steps show while the tab is visible. They are a sample if the connector is busy, or more than two pages of the server are in view.
+- A count that depends on a shard that did not answer is shown as not known. For a server that is down, the first page lists the connectors with a copy on it.
+- If the page's own server dies or hangs, the page says so within 3 s, greys what it shows, and links to the other servers. If that server reaches
+  no majority, the page calls the others out of reach, and links to them too.
+- Drag and scroll, or use the arrow keys, `+` and `-`, to move about. Click a folded instance to open it. Point at a channel for its source line.
+- Rates are counted at ports and buffers. The channels between them are coloured by inference, so a branch behind a
+  filter can show as flowing when every item took another way to the same place.

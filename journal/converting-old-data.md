@@ -47,3 +47,11 @@ was moved long ago and has run since. The broken seal is saved before the view i
 - If 0.3.0 has changed such a connector, or refused to, it recorded its own guess. That cannot be told from a true record.
 - Items in a half-installed change of 0.2.0 go where today's matching says. Only rings are checked against the installed parts.
 - The conversion writes each row anew. So a part of an undeployed connector, which 0.3.0 had set aside on a restored shard, is retired and keeps only its outcomes.
+
+## Limits
+
+| Limit | Reason |
+|---|---|
+| Copies that forked before the upgrade to 0.4.0 are not told apart, if they were rolled back block by block or copied without their files' times. Upgrade from folders that last ran together. | Their logs have no marks. |
+| In a connector that 0.1.0 or 0.2.0 deployed, an item from a port that is gone can pass for an initial token, which a plain `undeploy` drops. It must have the bytes of a token that has left, or 0.3.0 must have changed the connector or refused to. | Those releases did not record where an item came from, and 0.3.0 recorded a guess. |
+| The items of a change that 0.2.0 left half installed go [where this release would put them](../docs/operations.md#where-held-items-go). Finish changes before the upgrade. | It did not record its choice. |

@@ -176,3 +176,22 @@ Old and new flags ran alternately, to see what working servers pay.
 The runs of 6 to 14 s kept no logs, and their cause is not known. Other work had the same cores, at a load of 42 to 99. In the run of 2,277, the new leader
 served after 0.43 s, and no working server paused for more than 90 ms. Two of the six pairs ran at a raised priority. The later compiling was suspected, and
 measured alone: the p99 at 1,000 was 59, 25 and 31 with it, and 54, 44 and 60 without. The collection that enlarges a heap took 40 to 260 ms.
+
+## Servers in reserve
+
+Start each with the same `--machine` and with `TIDELOCK_SERVERS_PER_MACHINE` set to their number, which gives each its share of the cores.
+The machine then runs one shard for every three cores, and at least one. It gets another whenever its shards hold 2,000 ports, cuts and
+fragments each. More shards than that would only make batches smaller.
+
+Its other servers are **in reserve**. They answer clients and hold no copies, until they get a shard or are the best place for a lost copy.
+A shard's clients are [limited](../docs/limits.md#memory) by one server's heap, so if you need the memory more than the speed, `--cores 0` gives every server a shard.
+
+No JVM flags are needed. Each server's heap may grow to its share of half the memory, which is 630 MB for 13 servers on 16 GiB. It never shrinks.
+With eight or more servers and at most one core each, two more things happen by themselves:
+
+- A server in reserve gives back what it does not use, and keeps about 145 MB resident (measured with a build of 0.1.0), half of it shared with the others. One that gets a
+  copy takes its whole heap at once. Each change stops it for one collection of a nearly empty heap.
+- The first to start takes some seconds to make an archive of classes that they all share. That needs `flock`, a writable installation,
+  and no `TIDELOCK_NO_BUILD`.
+
+`benchmarks/crowd` measures such a cluster.

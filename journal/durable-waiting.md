@@ -56,3 +56,21 @@ An HTTP client that repeats by itself, because its own server died, has no way t
 Its new oracle holds a `lossy` to each request from the commit that saved it, where the history checker allowed 2 s. One seed in 6,000 then showed
 an older gap: a delayed round could serve a newer take and miss an older one. The oracle was at first narrowed to let that pass. It is strict
 again, and [the gap is closed](one-instant.md).
+
+## What ends a saved request
+
+- **A change redirects each client once**, at its end. A request that comes during those few commits is saved as the new ports open, which is before any step. The first step also waits up to 1 s for redirected streams to send theirs.
+
+| Event | A saved request |
+|---|---|
+| Its timeout passes, or its client cancels it | Is refused, or during a change withdrawn and answered as `unknown`. A timeout runs from the last arrival of the request, and starts afresh at a failover. It limits the wait for partners: across a cut, the [verdict comes later](../docs/api.md#http). |
+| Its client closes the connection to a live server, or dies so that its system does | Is withdrawn, unless the client has repeated it on another connection. Over HTTP, the server carries the withdrawal to whichever server leads by then. |
+| Its client [resumes](../docs/api.md#generations) after a restart, or is erased | Is withdrawn. |
+| Its lease runs out | Is withdrawn. |
+| A server crashes, stops, pauses, is cut off or loses the lead | Waits on. |
+| The server ends a stream that is silent, stalled or in error | Waits on. |
+| The client closes its connection to a server that stands still for over 0.5 s, or within 0.5 s of its waking | Waits on. |
+| A client library gives up a silent socket to dial afresh | Waits on. |
+
+A withdrawn request may be repeated. At all other ports, a request stops waiting when its connection or its leader is lost, since no
+step can rely on that.

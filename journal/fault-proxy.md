@@ -33,3 +33,23 @@ the grid, so a chunk can be up to 0.45 ms early; the median is still late, so th
 
 The guess was that one or two threads would do. Two saturate at 72,000 messages a second, about 28 µs each. The proxy uses one thread
 for every eight cores. Its p99 under heavy load is above a millisecond on a busy machine, and was not measured on an idle one.
+
+## The local cluster
+
+Servers are `s1`, `s2`, … at the `--sites` in turn. Each is a process that takes three loopback ports from `--port` on (0 picks
+free ones): gRPC, HTTP, and one for other servers. `up` returns when every shard serves. The folder (`--dir`, by default `./tidelock-data`) holds each
+server's data, `logs/`, and `cluster.json`:
+
+```json
+{"servers": [{"id": "s1", "site": "a", "pid": 4711, "address": "127.0.0.1:7400", "http": "http://127.0.0.1:7401",
+              "dataDir": "…/s1", "log": "…/logs/s1.log"}]}
+```
+
+On an existing folder, `up` restarts whichever servers are not running, even with empty data folders, and remembers its options.
+A higher `--servers` adds servers. `--port`, `--rtt` and `--faults` can change after a `down`; the sites cannot.
+A copy of the folder runs beside its original on another `--port`, after [`adopt`](../docs/operations.md#folders-that-were-put-back).
+
+With `--rtt` or `--faults`, servers reach each other through one more process, a proxy on the port after theirs. Clients do not, so
+they see no delay and no partition. A partition is silent: the proxy closes nothing, and holds the bytes until it heals.
+`--one-way` silences only what the first side sends. Two servers share one connection, so the side that gets no answers hangs up after 1.2 s.
+Partitions add up until `fault heal` or `down`.

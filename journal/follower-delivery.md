@@ -67,3 +67,10 @@ A feed also sent at most a mebibyte for each record that it applied, and the res
 
 In `CappedUplinkTest`'s model the old rule fell 14 s behind in one case of five, and the new one in none. [A script](attempts/capped-leader.txt) caps a real leader at 10,000 puts a second, and pauses a follower.
 With 3.5 times the items' bytes and pauses of 0.3 s, neither version fell behind. With 2.8 times and two pauses of 1.9 s, p99 was 2,556 ms without both changes and 586 with them. Each is one run. No cluster has run them yet.
+
+## What a reader sees
+
+A reader that takes 3 MiB a second or more [gets its items from a follower](../docs/architecture.md#feeds), on a second connection that the client
+opens by itself. They arrive 15 to 30 ms later. If the follower fails or lags, the leader sends them after about 200 ms. A reader
+with few takes outstanding, or one that keeps its outcomes, is always answered by the leader. List a server at your own site first:
+the follower there is then preferred.

@@ -125,3 +125,23 @@ CEL's extensions are charged before they run (`CallCosts`). Charged afterwards, 
 - Leased jobs' errors go to disk even when that is down to its reserve.
 - Letters that have yet to cross to their port's shard are not listed. The last MiB of retried letters stays in the catalog until the next change.
   The simulator does not retry letters.
+
+## Times, keys and limits
+
+Each parts regions and is as durable as a `fifo`. It is named after its first input and its first output, such as `in->work`.
+
+- A time is a string such as `"250ms"`, `"1.5s"`, `"1h30m"` or `"7d"`. No time of day is read, so nothing is ever early. It is at most 50 ms late on a
+  healthy cluster. Each change of its shard's leader adds the outage and up to 250 ms, and a move or a change adds its pause.
+- A key is an expression over `value` that gives a string or a number, and 1 and 1.0 are one key. If it fails, or the item is opaque bytes, the put is
+  refused or the item is [set aside](../docs/semantics.md#when-an-expression-fails).
+- Jobs of one key leave in order, across both outputs. So read `failed` too: a job that waits there holds back its key's later ones at `out`.
+- A change keeps what such a buffer holds if its kind, key and number of inputs stay. A new time applies to the waits that have begun.
+
+| What | At most |
+|---|---|
+| A time; inputs of a `join` | 3,650 days; 256 |
+| An item at a `join` or `jobs` | 16 MiB, divided by its inputs |
+| Jobs that `work` looks past because their keys are busy | 32,768 |
+| A job's errors | 1,000, or 1 MiB. Past that, the latest replaces the one before. |
+| Open groups, and jobs that have been offered or looked past | A fourteenth of the heap, at about 250 bytes a group and 450 a job: a million groups on 4 GiB. Their items go to disk. A job with a key counts until it has been taken. Past that, no group is opened and no job begun. |
+| What `inspect --key` reads of one buffer's disk | 2 GiB |

@@ -68,3 +68,23 @@ one on scratch engines at both ends first. The runs above are too noisy to show 
 
 `move` of a connector whose free regions lie beside pinned ones, or on several shards, changes which fragments share a part. That is a
 redeploy, with its pause. The balancer never needs it.
+
+## What the command moves
+
+Its items, cells, outcomes and saved requests go with it, and its clients follow by themselves. It runs on while they are copied, and
+then pauses for a few commits and round trips, however much it holds. `benchmarks/move` measures that. The [balancer](../docs/operations.md#moving-and-balancing)
+moves connectors in the same way, and leaves this one alone until it is released. A later deploy keeps it on that server too.
+
+A backlog on disk follows after the pause, in a change too. The connector runs meanwhile, but may need a server of its old shard to read an item.
+The command waits up to 25 s for the copy. Until that ends, the connector takes no other change than `undeploy --force`.
+That still waits for the kept outcomes to be copied, unless you add `--forget`.
+
+| The connector | What moves |
+|---|---|
+| Runs on one shard, and its placement rules allow the server | All of it. |
+| Has regions that no rule touches | Those, and with them what a rule ties only to the server's site. If they must be gathered from several shards, or taken from beside nodes that stay, the whole connector pauses as in a change. |
+| Has only regions that rules place | What is tied to the server's site, if anything. |
+
+A move is refused, and the connector runs where it did, if the server is down or drained, has no shard, lacks the memory or the disk, or cannot keep up
+with the connector or reach the rest of it. A failure during a move loses nothing: the move finishes, or is called off. Until the shards
+at both ends answer again, the connector's state is `moving`, and it cannot be changed or undeployed.

@@ -179,3 +179,11 @@ Four places need care.
 A sink fold's share names no take, so its home may use surplus takes while it is lent. Build that last: it is what near steps beside a far rival need.
 
 Check with `sim/seeds calm` and `timed`, which need no change, and with a test that the root's `View.size()` is the same for groups ten times as large.
+
+## Choosing a patience
+
+| `deploy --patience` | Use it if |
+|---|---|
+| `1s`, the default | Partners come back within about 2 s. |
+| More, up to `1m` | They take longer. Younger steps may then stand still for that long. |
+| `0` | The number of steps matters more than who gets them. In a saturated ring, the nearest party may then get ten times the turns of another. |

@@ -41,3 +41,9 @@ A repeat without a logged place came after all that have one, and moves the time
 A wrong guess was that the place would simply be there. A client that has settled nothing was erased at the failover, with its place. It now stays for a lease.
 
 **Tests.** `SavedOrderTest`, which the planted bugs `ignore-neighbours-time` and `start-time-afresh` fail, and `ArchitectureTest.noTimeOfDayReachesAnEngineOrReplication`.
+
+## Where the order is not kept
+
+| Limit | Reason |
+|---|---|
+| After a failover, an unsaved request may fall behind a saved one that came within 0.1 s of it. Requests that reach shards which have restarted and are out of touch have no order. | Only the log outlives a leader, and shards share no clock. |

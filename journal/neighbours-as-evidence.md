@@ -35,3 +35,22 @@ unless the reading half is gone altogether. A rollback within the second of one 
 
 **Tests.** `SplitBufferTest`, `RestoreTest`, and the scripts `restart_shuts_split_buffer`, `running_writer_feeds_restored_buffer` and `restored_buffer_swallows_puts`.
 Every run of the engine simulator fails if a part takes itself for rolled back.
+
+## Rollbacks that go unnoticed
+
+Each of these needs at least two of a shard's three copies to lose data. Two folders that were put back as files always stop the shard. Disks that were emptied, or rolled
+back block by block, look new or restarted. The shard then goes on from its newest copy, unless one of these knows better:
+
+| Who | Knows |
+|---|---|
+| Its own copies | The last commit that each heard of, even if it lacks the record |
+| The catalog | Each deploy, change, move, undeploy and recovery that the shard has carried out |
+| A neighbouring shard | Each of its copies: to within a second, whether a connector that they share has fired. Its leader: also each item that crossed a buffer between them. |
+
+| Limit | Reason |
+|---|---|
+| Nobody can notice the loss of steps that only those two disks had, if their connector lies within the shard. | No other server heard of them. A third would cost every step a wait for it. |
+| A shard serves while every server that knows better is out of reach. It stops once one of them speaks. | It looks like an outage, in which the shard must serve. After most of its copies have restarted, it first gives its neighbours' servers 2 s to connect, and 10 s to answer. |
+| A buffer takes puts for its free places until it hears that its reading end's shard was put back. They are delivered after `recover`, even past its capacity. If that shard has lost the connector altogether, they are lost with it, and `undeploy --force` counts them. | Until then it looks like an outage, in which the buffer must take puts. |
+| If a restored catalog and a server's view have both changed a connector, `recover` keeps the catalog's change. | Two histories have no order. |
+| A change that is under way loses its clients' generations, saved requests and latest `done` marks, if a recovered catalog lacks the new definition. The log says so. | Only the definition says where they go. |

@@ -59,3 +59,18 @@ Three servers with 256 MB heaps shared four cores with other clusters, on a mach
 | `many_backlogs_at_once`, with 1,000 buffers | 600 MB in 74 s, and in 161 s. The three buffers that were read after a crash were whole. There were 27,000 and 49,000 files, and a neighbour waited 5.3 and 9.3 s. |
 
 **Open.** The cause of that wait was not found. The likeliest is the fsync and the deletion of each small file, which a file shared by many buffers would spare.
+
+## The pools and their shares
+
+Definitions take up to half of a server's heap, and the server itself 24 MiB. The other pools get the shares below of the rest.
+`memory_used_bytes` and `memory_limit_bytes` show each.
+
+| Pool | Share | Holds | When it is short |
+|---|---|---|---|
+| `definitions` | | About 17 KB for each queue, and 3 for an undeployed name with clients until it is forgotten | Deploys, changes and moves are refused. On a heap that has shrunk, parts sleep and answer 429. |
+| `queues` | 15/32, split among the copies | Buffers' ends, clients at 1 KiB, kept outcomes, waiting requests, cells, tables, and 400 bytes for each MiB of backlog | Items and outcomes go to disk, and writers wait only for that. New clients and requests get 429. Cells stop growing past 256 bytes. |
+| `connections` | 5/32 | 8 KiB for a connection, and 4 for a gRPC stream | Idle HTTP connections are closed, and then new ones. Streams get `TOO_MANY`. |
+| `requests` | 3/32 | HTTP bodies over 4 KiB, and unanswered gRPC puts | 429. A stream with over 256 KiB is not read for 0.5 s first. |
+| `answers` | 2/32 | Unread refusals and large answers | They wait. |
+| `work` | 3/32, and what others can lend | Deploys, large answers to operators, and searches | Deploys wait for 45 s and answers for 20, and then get 503. Searches wait. A deploy that cannot fit is refused. |
+| `network` | A third of the heap's size, outside it | gRPC's buffers | Stalled streams are [cancelled](../docs/api.md#grpc). |

@@ -66,3 +66,37 @@ suspect it. The rest is unexplained.
   enough: see `catalog.md`.
 
 The fault tests themselves found no lost or doubled item.
+
+## What each fault costs
+
+| Fault | How many | Progress |
+|---|---|---|
+| A server crashes, loses power, pauses or is cut off, in one direction or both | Any | A shard runs while two copies do and reach each other. |
+| A site is cut off | Any | The other two sites go on. So does a `durability: site` part inside the cut-off site. |
+| The link between two servers or sites fails | Any | After about 3 s they talk through a third server that reaches both, until the link is back. |
+| Messages are lost, delayed or repeated | Any | Resumes when they get through. |
+| A disk comes back empty, old, torn or corrupted | One of a shard's three, until it has caught up | The other two go on. |
+| A disk is nearly full | Any | Writers of the [largest backlogs](../docs/operations.md#disk-space) wait. Everything else goes on. |
+| A disk is full, hangs, or fails a write, an fsync or a rename | Any | Its copies stop until it works again, or are made again elsewhere after `--replace-after`. |
+| The time of day is wrong, or jumps | Any | Unaffected, though TLS refuses a certificate outside its dates. |
+| The catalog has no leader | | Steps and failovers go on. Deploys and repairs wait. A shard whose copies all restart needs most of the catalog's servers. |
+| A client dies | Any | Its outcomes are kept. Its waiting requests are withdrawn, at the latest by their timeout or [lease](../docs/promises.md#waiting). |
+| Overload, slow readers, readers that never say `done` | Any | Items and outcomes go to [disk](../docs/operations.md#disk-space), the excess is [held back](../docs/limits.md#requests), and other connectors go on. |
+
+A step whose vote is late, by 40 ms more than twice the usual time (300 ms for a server's first), is in doubt. It lets younger steps have its
+reader meanwhile, and its writer keeps its place.
+
+Three cases trade progress for safety or for throughput:
+
+- **A port is in doubt if its shard fails over during a step across a cut**, until the shard that decides the step answers. Meanwhile its
+  timeouts end as `unknown`. A step lasts until its end is saved, about 15 ms and a commit after its answers. For a put that follows
+  another across a cut, it begins with the put's arrival, and is over after 50 ms if nothing comes of it.
+- **A restarted copy cannot tell whether its disk is current**, so it asks the other two before it votes. While one is away, the other is enough after a planned
+  stop. It is also enough after any number of crashes, if the absent copy had been away for 3 s and there is a [witness](../docs/operations.md#witnesses): a fourth server in reach or,
+  if only the process has crashed, the copy's own machine. Otherwise the shard waits, as it does for all three after a power cut. `status` names the missing server.
+- **Servers that keep stalling are more patient.** A leader is replaced after 0.4 s of silence. Once stalls of about 0.1 s recur, as under
+  overload, that grows to five times their length, and 1.3 s at most, so a pause or a cut can then cost close to 2 s. It is back to 0.4 s
+  within 20 s of calm. A killed process is noticed sooner, when its connections close.
+
+- That a younger request never goes first after a failover which has used up nearly all of its 2 s. The new leader then runs before it has heard other shards, which takes two round trips.
+- That millions of tiny items or kept outcomes fit a smaller heap than their shard's other servers have, or than they had before. Only values are moved to disk, once a copy has more than its [share](../docs/limits.md#memory).

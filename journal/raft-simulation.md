@@ -1,7 +1,7 @@
 # Simulating the real Raft
 
 The Raft core is our own, so it ships only with a simulator that runs it. The simulator was written apart from the core, by a
-model that had not written it. `docs/simulation.md` describes it.
+model that had not written it. `sim/README.md` describes it.
 
 ## Choices
 

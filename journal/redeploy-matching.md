@@ -61,3 +61,75 @@ budget, which covers a cluster of three, and more is refused. Three full shards 
 
 A stopped connector kept its parts, for its clients' outcomes: 24,811 bytes on a server for Quaymark's manifest, with no client ever.
 A part with up to 256 KiB of outcomes is now replaced by those alone, which leaves 1,316 bytes. A heavier one stays, since its ports may share values.
+
+## What a change keeps and refuses
+
+A connector's name has 1 to 128 ASCII letters, digits, `_`, `-` and `.`, and does not start with `-` or `.`.
+
+Deploying a changed connector or placement under a name in use shows the difference and asks. The connector then stops firing, finishes
+the steps in flight, and starts again in its new form. Requests wait meanwhile, and one whose timeout passes is answered as `unknown`. It keeps:
+
+- the items of each buffer, and the content of each cell, that has a [successor](../docs/operations.md#where-held-items-go);
+- dead letters;
+- every client's outcomes and `done` mark, even on a port that is gone.
+
+A change is refused, and the old connector runs on, for the causes below. Where held items are the cause, take them first, or repeat the
+deploy with the flag that the refusal names. Quote the names, since they contain `>`.
+
+| Flag | The items of that buffer or cell |
+|---|---|
+| `--keep BUFFER` | Go to its successor, and pass the new channels after it. |
+| `--keep OLD=NEW` | Go to `NEW`, which must be the successor of no other. |
+| `--drop BUFFER` | Are dropped. |
+
+| Cause | Way on |
+|---|---|
+| A buffer or cell with items has no successor. A cell's initial value counts only if puts can reach the cell and a rule can empty it. | `--keep OLD=NEW` or `--drop` |
+| Its successor is too small. | `--drop` |
+| Its items [could end as in neither connector](../docs/operations.md#where-held-items-go), or reach a reader that may have had them. | `--keep` or `--drop` |
+| It would start with another number of tokens, or a ring of tokens that steers its items would start afresh. | `--keep` or `--drop` |
+| A port is gone, and keeps takes for which its clients have not said `done`. | Let them say `done`. |
+| Ports that are gone keep over 64 MiB of outcomes. | Deploy it with those ports, and let their clients say `done`. |
+| A shard would get more than its servers can hold: over one and a half times its [share](../docs/limits.md#memory), with what it has already and what is on its way there. | Take items first, or use more servers. |
+| A disk has no room for the backlog that would go there. A change leaves a backlog on its shard if the placement rules allow that. | Make room, or take items first. |
+| The new connector fails a trial start, which is a bug in Tidelock. | Report it, with the log of the catalog's leader. |
+| One of its old or new shards has no leader, or a step stays in doubt for 10 s. | Repair the cluster first. |
+
+`undeploy` is refused while a buffer holds items, or a cell a value other than its initial one. Outcomes and marks are kept, and are there again when the name is deployed again.
+Meanwhile, as on a port that a change has removed, the repeat of a settled put or take gets its outcome, and any other request 404. A repeat also gets it if its port now has the other direction.
+`--force` drops the items, and if there were any, the kept values of takes too. If the steps in flight do not finish in 10 s, it settles them from the shards' logs, at all their ports or at none,
+and its count includes the items that are on their way between shards. Every shard of the connector needs a leader. It also gives up a first deploy that is stuck in `installing`, which has fired nothing.
+
+`undeploy --forget` also erases the outcomes and marks, even of a name that was undeployed before. It needs `--force` if takes are kept. Nothing
+then stops an old request from firing again, so the name is deployed again only with `deploy --reuse`. A name that keeps nothing needs neither, and leaves about 100 bytes on each shard where it ran.
+
+`purge CONNECTOR BUFFER --yes` drops one buffer's items, and says how many. It pauses the connector as a change does.
+
+Buffers and cells that no put can reach, such as a sequencer's, hold the connector's own tokens. Such buffers never hold up an undeploy.
+Items that a change has kept remain items, even if their put port is gone. A ring of tokens that a change does not touch keeps its state.
+One that gets other tokens, or loses a place that holds one, starts afresh.
+
+If `deploy` or `undeploy` ends with exit code 3, the change may be recorded and will then finish by itself. Repeating the command is safe.
+
+## Where held items go
+
+A buffer's successor is the one that serves the same take ports and has the same channels around it, or failing that the same on one side.
+Cells are matched likewise. Positions and the names of hidden nodes play no part, so instances may be added, removed, reordered and nested.
+Fifos in a row count as one buffer. If only the placement changes, everything has a successor.
+
+The difference has a line for what each buffer and cell holds just then: `=` if it is kept, `!` if the change would be refused for it.
+A line with `~` names each ring, buffer or cell that starts afresh.
+
+| Change | Items in the buffer |
+|---|---|
+| Channels before or after it are edited. | Kept. They pass the new channels after it. |
+| Filters, transformers or rules are edited on both sides of it. Checks on side branches count, and so do the rules that fill and empty a cell. A new expression for another reader, which may fail, counts if one behind the buffer goes or is edited. To move one behind a further buffer is to edit it. | Refused, since the items would be treated as neither connector treats them.  |
+| They are edited before it, and in a later change after it. | Refused until the items from before the first change have left. In the buffers and cells that those may have gone on to, whatever is there at a refusal counts as one of them. |
+| They are edited behind it, and an earlier release deployed the connector. | The same for a cell, and for a buffer behind another buffer or cell, since that release kept no record of its changes. |
+| They are edited before a running total, such as a `readwrite`, or in the rule that computes it, and then or later after it. | Take ports may come and go, but one that stays must get the total through the same expressions. Give a new way a port with a new name. A total that is a list, a record or a text may contain old items, so a new port needs a total of its own. |
+| They are edited behind it, and before a buffer in another branch of the same join. | Refused, as for both sides of one buffer. |
+| It comes to lie between a fork and its join, or leaves that place while the join stays. | Refused, since the items would have too few or too many partners or credits. In a loop, so is any edit that changes how far they go round to get to a join. |
+| It gains readers, or loses some. | Kept. For ports that exist before and after, its two nodes must be the main component's and keep their names. |
+| It loses one reader and gains another. | Refused. Make that two changes. |
+| Its filter or transformer moves to another port, as when a tenant is put first in a list that is mapped to `out[1..n]`. | Refused. Name the ports after the tenants, or add at the end. |
+| Several buffers to the same ports are edited on both sides at once. | Refused. |

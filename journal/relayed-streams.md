@@ -39,3 +39,11 @@ The 12.3 s are a known issue, probably since a connection that has sent a large 
 An item of 2 MB crossed 80 KB/s and a relay once, each way and in each language.
 
 The most that a relay can carry has not been measured.
+
+## What a client does
+
+One address is enough, such as a load balancer's or a forwarded port. When a port's leader refuses the connection, or does not answer within 1 s, the client has the server that named it
+*relay* the stream. All promises hold, and the leader checks the token. With TLS, the servers' certificates must name the host that you dial.
+
+A relay adds a round trip between the two servers. The client goes on dialling the leader, at gaps that grow from 1 s to 30 s, and moves there once it gets through. If the way to a leader fails in mid-session
+and other clients still reach it, the relay begins after about 1.5 s. A load balancer is dialled again after 1 s of silence, at most every 30 s. Both take 10 s where a large value may be on its way, which in Python is so for every reader.

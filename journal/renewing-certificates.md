@@ -14,3 +14,8 @@ Two files cannot be replaced at one instant, so a server takes a pair only once 
 The authority's certificate expires with the first servers' ones, so renewing only those would have gained nothing after ten years. `--renew-authority` signs it again with the same key.
 
 **Tests.** `CertificateWatchTest`, `TransportTest` and `faults/security/certificates_are_renewed.py`.
+
+## Files that are not taken up
+
+It keeps its earlier certificate while the new one does not fit the key, lacks its host, is outside its dates or is from another authority. Its log and `status` say why,
+and `status --check` fails. The metric `certificate_expiry_timestamp_seconds` and `status --json` give the expiry of the one in use.

@@ -58,7 +58,29 @@ A plain request can still outlive its name's tombstone, also at a paused server,
 
 The first plan refused every `resume` without a generation. But a hand-written client may send that, as `put_fires_after_stream_resume` does, and 0.1.0's libraries look the same.
 So those are refused when they reconnect to a resumed name without a generation. Those of 0.2.0 set `reconnects`, and are refused as they resume.
-Their other openings are byte for byte those of 0.3.0, and stay in [the limits](../docs/api.md#late-requests). `protocol` tells later releases apart.
+Their other openings are byte for byte those of 0.3.0, and stay in [the limits](#late-requests). `protocol` tells later releases apart.
 
 **Checks.** `faults/exactly_once/replayed_requests_act.py` replays about 10,000 stale requests, streams and admin changes through kills, pauses and moves. Its `--control` replays
 current ones, and fails. `spec/sessions.pml` fails without each rule. `GenerationsTest` covers lost tombstones.
+
+## Late requests
+
+Once a name has been resumed or erased, by a library or a command too, a request without its current generation does nothing and gets 412. Only the repeat of
+a settled operation still gets its outcome, and its `done` is ignored. A name that was never resumed needs no generation. None outlasts a `restore` or `adopt`.
+
+| In `resume` | Meaning |
+|---|---|
+| `after` | `kept` lists 20 kept outcomes after this `seq`, or fewer if they are over 1 MiB together. Pass the last for more, until it is `nextSeq` − 1. |
+| `"peek": true` | Only reads, and gives the current generation. Use it for further pages, or to share a name. Without it, each call begins a new generation. |
+| `generation` | Resumes only if this is still the current one. |
+
+A [late copy](#late-requests) of a `resume` without `generation` looks like a new one: the client then gets 412, and resumes again. To rule that out, peek, and resume with that generation.
+
+| Limit | Reason | What to do |
+|---|---|---|
+| A new name's first HTTP request can get 412, as if the name had been erased: about one in ten million, at a port that has erased a million. With twice the erased names that [fit](../docs/limits.md#memory) it is one in 2,000, and with four times, one in five. Libraries and commands get past it. | Erased names are kept for good, in a Bloom filter. | `resume`, as the error says. Reuse names. |
+| A late copy of a `resume` without a generation ends the name's requests. So does a held opening of a 0.3.0 library. | It has the same bytes as a restart. | [Peek first](../docs/api.md#generations); upgrade the library. |
+| A reset by a proxy or a firewall withdraws a saved request. | It looks like the client's death. | Keep their idle timeouts above those of requests. |
+| A delayed copy of a waiting request starts its timeout afresh. | It looks like a repeat, whose timeout runs from its arrival. | |
+| A close behind over 30 pipelined HTTP requests is noticed up to 2 s late. | It lies behind bytes that the server has no room to read. | Pipeline fewer. |
+| An idle session of a 0.2.0 library that never resumed can rejoin a name that was taken over, as a new one can. If it resumes or repeats a request, it is told which release it needs. | Its reconnect has the same bytes as a first opening by 0.3.0's. | Upgrade the library first. |

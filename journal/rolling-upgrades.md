@@ -39,3 +39,14 @@ Each way made nine stops, in turns, in one cluster:
 
 At a load of 80 to 160 the same trial showed nothing (medians of 881 and 709 ms, greatest 1,376 and 1,352), and the change was nearly dropped.
 A kill still meets a cold successor. Drilling every server that restarts beside busy shards was not tried.
+
+## When an upgrade goes wrong
+
+`tidelock upgrade` says what is left, and `status` shows each server's version. A release that changes no format has nothing to finish.
+
+| If | Then |
+|---|---|
+| A server is down, or still on the earlier release | `--finish` names it, exits with 1 and changes nothing. Upgrade it or `remove` it. |
+| A server fails during `--finish` | The cluster serves on, but no server can be taken back. Start that one on the later release, and repeat the command. |
+| The earlier release is started afterwards, on any folder | It says so and exits with 2. Start the later release on the same folder. |
+| You must go back afterwards | `restore` a [backup](../docs/operations.md#backups) from before `--finish` into a new cluster. |

@@ -59,3 +59,38 @@ changed would wait for a server long gone. `replace` now holds with no assumptio
 
 The first version learned who had left from the other answers' members. A review showed that an empty newcomer and a wiped member name
 nobody, and that a model changed to match fails. Now the log that has the final entry says where it is and whom it removed.
+
+## Which test covers which promise
+
+| Promise | Model | Simulator | Real processes |
+|---|---|---|---|
+| 1. All or nothing | `rounds.pml` | Every role falls at every moment of a round. | `HALF_DELIVERED`, `SHARED_STEP` |
+| 2. Saved | `gate.pml`, `pledges.pml` | Leaders fall with records not yet saved. | `LOST`, `DOUBLED`, `ANSWERS_DIFFER` |
+| 3. Faithful | | Histories of random connectors are checked against the reference semantics. | `NOT_ALLOWED`, `REORDERED`, `OVERFULL` |
+| 4. Never partial | `waiting.pml` | The same, with `lossy` and priorities across cuts, under partitions. | `REFUSED_BUT_DELIVERED`, `NOT_ALLOWED` |
+| 5. Progress | `loans.pml` | Enabled steps must complete, and within the bound. | A step across three sites must complete during a fault; [waits](client-failover.md#waits-that-were-measured-with-030-and-earlier) are benchmarked. |
+
+- **The model** (`spec/check`, with Spin) explores every state of small instances of the protocol, and must fail when a rule is taken out.
+- **The [simulator](../sim/README.md)** (`sim/`) runs the real engine on a simulated network and log. A seed replays exactly.
+- **The storage tests** (`StorageFaultsTest`, `DamageTest`, `ChunksTest` and `FailingDiskTest` in `replication/`) run the real stores on a simulated disk with a page
+  cache. Each call to it fails in turn, and restarts and power cuts follow.
+- **The [fault scripts](../faults/README.md)** each show one bug, fixed or open, on real servers. **The [audit](../audit/README.md)** checks a cluster from outside.
+- **The fault tests** (`cli/src/test/java/dev/tidelock/cli/e2e/faults`) run real servers under `bench`, with Quaymark or a small version of it.
+  They use only what clients see: every put must complete, and neither `bench` nor [`verify`](../docs/workloads.md#checking-a-history) may find a violation.
+
+| Test | Faults |
+|---|---|
+| `ProcessFaultsTest` | kill -9; SIGSTOP; all servers at once; a rolling restart; a reader killed between its steps and its `done` |
+| `NetworkFaultsTest` | A server and a site cut off, also one way; `durability: site` inside the cut; a failover while the catalog is down |
+| `DiskFaultsTest` | An empty and an old disk; a torn and a corrupted log; a clock that is years off and jumps (libfaketime); two copies that both lack 500 acknowledged items; `recover` |
+| `MembershipTest` | A server that stays away and returns; a full disk (a tmpfs as root, otherwise a file-size limit); add, drain and remove |
+| `MovesTest` | Four connectors move without rest through kill -9 of each server and of all, a pause and a partition |
+| `WaitingTest` | A take behind a `lossy` and a high put that nobody repeats, while their leader or forwarder is killed, stopped, paused or cut off; closes and leases |
+| `BackPressureTest` | With 384 MB heaps: 640 MB offered to slow readers; a reader that never says `done` |
+
+```console
+$ mvn -pl cli -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest='e2e/faults/*Test'
+```
+
+A killed process leaves its writes in the page cache, so these tests cannot show that fsync is called. Only cutting a machine's power does:
+see [Power loss](../docs/real-machines.md#power-loss).

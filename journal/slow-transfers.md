@@ -44,3 +44,16 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 `Trouble` now ranks the two above all else. A call without a timeout must not fail, since its outcome would be unknown, so they are warnings too.
 
 **Tests.** `clients/conformance/test_networks.py`, `AnswerBudgetTest`, and the scripts `large_put_never_crosses_slow_link`, `proxy_resets_go_unsaid` and `one_address_serves_all`.
+
+## Slow links and proxies
+
+A value that keeps moving is never sent again, however long it takes: a server speaks while a request reaches it, and the client counts the parts of a response.
+Only a timeout or `close()` ends the wait. The link must carry about 20 KB a second. If an HTTP/2 proxy keeps a connection alive while one stream's way on is dead, only its own timeout ends that stream.
+
+An error, and the reason of an `Unknown`, names these two troubles. A call without a timeout goes on trying, so they are also warnings:
+of the logger `dev.tidelock.client` in `java.util.logging`, of `tidelock` in Python's `logging`, and of the process in Node. The commands print them.
+
+| It says | Then |
+|---|---|
+| The stream was reset several times in a row | Lift the proxy's limits, since a session is one long request. In nginx: `client_max_body_size 0`. |
+| It was redirected to a leader that cannot be reached | No server could relay the stream either. `status` shows whether they reach each other. |

@@ -23,3 +23,7 @@ parallel collector stops a server for long enough to look like a failure.
 
 A server that has a machine to itself never had an archive, since only short commands made one. Its first start now does too, where it can write its installation.
 Until it is ready, a lone server took 1.7 to 2.2 s of processor time with the archive, and 3.2 to 3.3 s with no class-data sharing at all.
+
+## When the cache is made
+
+The first short command after a build trains a start-up cache in the background, for about 15 s, with a throwaway server on loopback.

@@ -27,3 +27,33 @@ The rejected options below were reasoned about, and not built.
 
 **What remains.** Two disks that are rolled back as blocks, beside a running copy that missed a move, serve until they reach a server that knows better. So does a `durability: site` shard.
 If a restored catalog and a view have both changed a row, `recover` keeps the catalog's.
+
+## What an operator sees
+
+Copy a folder while its server is stopped, or from a snapshot. Put back a whole data folder, or a whole `groups/shard-N`. A shard that may have lost
+something **stops**: it answers 503 and counts as `unavailable`, and `status` gives the reason and the command.
+
+| What is put back or copied | What happens | Way on |
+|---|---|---|
+| One server's folder or one copy, even another cluster's | It catches up. Records of another history are set aside, never deleted. Move folders to new disks in this way, waiting for `/readyz` in between. | Nothing |
+| Every server's folder, in place or on other addresses with their own `--seeds` | They serve nothing, and never reach the cluster that they came from. | `adopt --yes` |
+| Most copies of a shard | It stops. Its connectors then go back to the newest copy, and a part that had left it is frozen and kept. | [`recover`](../docs/operations.md#recovering-shards) |
+| The catalog | It stops, and deploys, repairs and deletes nothing. Connectors run on. It then takes what changed since from the servers' `catalog.json.gz`, so start them all first. A connector whose definition it lacks must be deployed again to be moved or described. `recover` names the shards that it has forgotten, and `status` such connectors on other shards. | `recover` |
+
+`adopt` makes a new cluster, which no server of another history can join, and ends clients' sessions. It needs most copies of each shard, so start a server that has no backup with
+an empty folder. Servers that all have new addresses, but their very folders, adopt themselves.
+
+[Some rollbacks](../docs/operations.md#rollbacks-that-go-unnoticed) look like a restart, and stop a shard only once another server shows a later state.
+So a shard whose copies have all restarted waits for most of the catalog's servers, or for `recover`. A `durability: site` shard does not.
+A folder with the catalog's only copy may date from before the cluster grew, so with several seeds it waits until all answer.
+
+The command names the copies that it would give up, asks, and then names the connectors that may have lost something. The newest copy wins. Among copies of different
+histories only `--from` chooses. A shard of which no server is left starts empty on another, and away from its site a `durability: site` shard becomes an ordinary one.
+`--all` also starts afresh the parts that a shard lacks. Otherwise `status` names their connectors, for `undeploy --force`.
+
+**This gives up the promises for that shard.** Whatever only the lost copies had saved is gone. Acknowledged items may vanish or be delivered
+again, and a step that crossed into another shard may be left half done. If two copies survive with their disks, both are kept and nothing is lost.
+
+Erase the lost servers' data folders before they can ever start again: two old copies that find each other would run a second version of the shard.
+The recovered shard gets new copies by itself.
+If one server is all that is left, restart it only with [seeds that answer](../docs/operations.md#folders-that-were-put-back), or with none.

@@ -51,3 +51,21 @@ Two wrong guesses, both in tests of whole groups:
 - Failing fsync on all three servers at once passed without the rewrite, so it proved nothing. The test now also fails the followers alone, and requires that no copy
   finds damage after the power cut.
 - A snapshot whose rename failed was expected to be fetched again. The rename can have happened all the same, and the next opening then saves it.
+
+## Damaged files
+
+Each copy has a folder, `groups/shard-N`, and verifies it at every start. Only a wrong checksum or a missing part counts as damage. Any other
+error, such as a permission or a failed read, stops the copy and discards nothing. Names that Tidelock would not give, such as `shard-1.bak`, are ignored.
+
+| Damage | What happens |
+|---|---|
+| To log that the snapshot covers, to the head of a log file, to `data/outline`, or to a snapshot while the log is still whole | Nothing is lost. |
+| To a backlog's file in `data/chunks` | These are verified when they are read, and at 8 MiB/s in the background. A bad one is fetched from another copy. |
+| To the same chunk on every copy | Takes stop before it, and `status` names the file and its buffer. Put the file back on any copy, or `purge` the buffer. |
+| To `vote` or `catalog.json.gz` | It is learned again. |
+| To other log, its last write and its newest file included, or to the snapshot | The log is cut there, files that depend on it move to `damaged` in the copy's folder, and the copy catches up. `damaged` stays until the next such loss, and may be deleted once `status` is healthy. |
+| The same on a server that holds the only copy | Nothing is changed. `status` names the file, and the shard waits for an operator. |
+| Every copy is damaged, or empty although the shard held a connector | The shard waits for an operator. It never starts again empty by itself. |
+
+`data/outline` says how far the log was saved, so that damage to the last write cannot pass for a write that was never finished. A lone copy fsyncs it with
+each write. Other copies ask each other when they start.

@@ -37,3 +37,13 @@ simulator runs it, with 1,506 vouchings in 3,000 seeds, but 20,000 seeds caught 
 ## What is left
 
 With three servers a crash of a machine still waits for the third, though [not one of a process](bugs/restart-while-site-is-cut.md). So does a crash in the first two seconds of a cut, and [a crash of both of the pair](bugs/crash-while-third-away.md).
+
+## Witnesses
+
+Once a copy has been away for 3 s, each of the other two promises to deal only with its partner, and a witness remembers that. After a crash, the partner and
+the witness together can vouch for its disk, so the partner must keep running meanwhile. Either can free it from the promise when the third copy returns.
+
+| Witness | Chosen | Covers a crash of |
+|---|---|---|
+| Another active server | If one answers on a machine of its own. It may be at the partner's site only if that site has two of the copies. | The process or its machine |
+| The copy's own machine, through a file in `/dev/shm` | Otherwise. It needs Linux, and a container must keep its `/dev/shm` through a restart. | The process |

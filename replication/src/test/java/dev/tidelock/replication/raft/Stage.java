@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /**
  * Plays a script's commands on bare {@link Raft}s. No message moves and no time passes unless a command says so, and a
- * disk works at once unless it is stalled. The commands are listed in docs/simulation.md.
+ * disk works at once unless it is stalled. The commands are listed in sim/README.md.
  */
 final class Stage {
     private record Letter(String from, String to, Message message) {}
