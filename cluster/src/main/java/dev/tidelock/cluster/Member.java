@@ -35,6 +35,9 @@ public interface Member extends Venue, AutoCloseable {
     /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. It is told when to stop. */
     void onWarmUp(Consumer<BooleanSupplier> drill);
 
+    /** Runs that drill now, until the code is compiled, real load comes, or {@code mustStop}. */
+    void drillWhileIdle(BooleanSupplier mustStop);
+
     /** Has {@code status} show why this server turns all clients away, while {@code source} says so in words that follow "which". */
     void reportFaults(Supplier<Optional<String>> source);
 

@@ -229,6 +229,11 @@ final class RunningMember implements Member {
     }
 
     @Override
+    public void drillWhileIdle(BooleanSupplier mustStop) {
+        warmUps.drillWhileIdle(mustStop);
+    }
+
+    @Override
     public void reportFaults(Supplier<Optional<String>> source) {
         faults = source;
     }

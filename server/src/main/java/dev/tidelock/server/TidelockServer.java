@@ -42,9 +42,13 @@ public final class TidelockServer implements AutoCloseable {
     /** It names no file, since anybody may ask. */
     private static final Health TURNING_AWAY = new Health(false, "accepting no token; its log and `status` say why");
 
+    private static final int MANY_STREAMS = 32;
+
     private final ServerConfig config;
     private final Member member;
     private final Closer parts;
+    private final BooleanSupplier expectsLoad;
+    private final CompletableFuture<Void> started;
 
     /** Starts the server's share of the cluster. */
     @FunctionalInterface
@@ -57,7 +61,14 @@ public final class TidelockServer implements AutoCloseable {
         Closeable start() throws IOException;
     }
 
-    private TidelockServer(ServerConfig config, Member member, Closer parts) {
+    private TidelockServer(
+            ServerConfig config,
+            Member member,
+            Closer parts,
+            BooleanSupplier expectsLoad,
+            CompletableFuture<Void> started) {
+        this.expectsLoad = expectsLoad;
+        this.started = started;
         this.config = config;
         this.member = member;
         this.parts = parts;
@@ -102,10 +113,11 @@ public final class TidelockServer implements AutoCloseable {
 
             var admin = new AdminApi(member.admin());
             listeners.register(admin::close);
-            var cold = new AtomicBoolean(warmUp != null);
+            CompletableFuture<Void> started =
+                    warmUp == null ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
             Supplier<Health> health = () -> {
                 Health now = gatekeeper.fault().isPresent() ? TURNING_AWAY : member.health();
-                return now.ready() && cold.get() ? WARMING_UP : now;
+                return now.ready() && !started.isDone() ? WARMING_UP : now;
             };
             var metrics = new Metrics(member::readings, () -> health.get().ready());
             if (certificate != null) {
@@ -137,6 +149,7 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(network.liveness()::stop);
             Server self = member.self();
             member.onWarmUp(mustStop -> new Drill(self, network, admin).run(mustStop));
+            boolean servesOtherMachines = !addresses.grpc().getAddress().isLoopbackAddress();
             if (warmUp != null) {
                 var stopping = new AtomicBoolean();
                 Thread thread = Thread.ofPlatform()
@@ -144,7 +157,10 @@ public final class TidelockServer implements AutoCloseable {
                         .name("tidelock-drill")
                         .start(() -> {
                             warmUp.accept(new HttpDrill(self, network, admin), stopping::get);
-                            cold.set(false);
+                            started.complete(null);
+                            if (servesOtherMachines) {
+                                member.drillWhileIdle(stopping::get);
+                            }
                         });
                 listeners.register(() -> {
                     stopping.set(true);
@@ -157,7 +173,8 @@ public final class TidelockServer implements AutoCloseable {
                     self.site(),
                     self.address(),
                     self.http());
-            return new TidelockServer(config, member, parts);
+            return new TidelockServer(
+                    config, member, parts, () -> servesOtherMachines || metrics.openStreams() >= MANY_STREAMS, started);
         } catch (IOException | RuntimeException e) {
             parts.close();
             throw e;
@@ -176,6 +193,16 @@ public final class TidelockServer implements AutoCloseable {
     /** False for a server in reserve, and for one that waits for its cluster to make its shards. */
     public boolean holdsCopies() {
         return member.holdsCopies();
+    }
+
+    /** Completes once the server has run the made-up requests with which it starts. */
+    public CompletableFuture<Void> started() {
+        return started;
+    }
+
+    /** Whether it is worth preparing for load: the server has many clients, or is open to other machines. */
+    public boolean expectsLoad() {
+        return expectsLoad.getAsBoolean();
     }
 
     Member member() {

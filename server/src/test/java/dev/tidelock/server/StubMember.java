@@ -133,6 +133,9 @@ final class StubMember implements Member, Directory {
     public void onWarmUp(Consumer<BooleanSupplier> drill) {}
 
     @Override
+    public void drillWhileIdle(BooleanSupplier mustStop) {}
+
+    @Override
     public void reportFaults(Supplier<Optional<String>> source) {}
 
     @Override

@@ -4,6 +4,7 @@ import dev.tidelock.bench.Bench;
 import dev.tidelock.bench.BenchOptions;
 import dev.tidelock.bench.Report;
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cli.memory.HeapToucher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Parameters;
         description = "Progress goes to stderr, and the report to stdout as one line of JSON. The exit code is 1 if a"
                 + " promise was broken.")
 final class BenchCommand implements Callable<Integer> {
+    /** From this rate on a run is sure to use the whole young generation, which is then touched during the deploys. */
+    private static final double HEAVY_RATE = 20_000;
+
     private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
     private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(30);
 
@@ -99,9 +103,19 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Report report = results.isEmpty() ? Bench.run(options()) : Bench.merge(workload, results);
+        Report report = results.isEmpty() ? run() : Bench.merge(workload, results);
         Output.line(report.json());
         return report.violations() > 0 ? Failure.REFUSED : 0;
+    }
+
+    private Report run() {
+        boolean heavy = rate != null && rate >= HEAVY_RATE;
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            var heap = HeapToucher.ofProcess();
+            heap.awaitLoad(() -> heavy);
+            heap.touch();
+        });
+        return Bench.run(options());
     }
 
     private BenchOptions options() {

@@ -3,6 +3,7 @@ package dev.tidelock.cli.command;
 import com.google.common.base.Throwables;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.memory.HeapSizer;
+import dev.tidelock.cli.memory.HeapToucher;
 import dev.tidelock.server.ServerConfig;
 import dev.tidelock.server.TidelockServer;
 import java.io.IOException;
@@ -109,6 +110,8 @@ final class ServerCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
         if (Boolean.getBoolean("tidelock.heap.elastic")) {
             HeapSizer.start(server::holdsCopies);
+        } else {
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> prepareForLoad(server));
         }
         try {
             Output.note("Stopping: " + server.stopped().join());
@@ -116,6 +119,13 @@ final class ServerCommand implements Callable<Integer> {
             throw Failure.badInput(String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
         return 0;
+    }
+
+    private static void prepareForLoad(TidelockServer server) {
+        server.started().join();
+        var heap = HeapToucher.ofProcess();
+        heap.awaitLoad(server::expectsLoad);
+        heap.touch();
     }
 
     private TidelockServer start() throws IOException {

@@ -12,6 +12,9 @@ final class JvmHeap implements HeapSizer.Heap {
     private static final int IDLE_LEAST_FREE_PERCENT = 10;
     private static final int IDLE_MOST_FREE_PERCENT = 30;
 
+    /** As the launcher sets it. */
+    private static final int YOUNG_PERCENT = 40;
+
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private final Runtime runtime = Runtime.getRuntime();
@@ -38,6 +41,12 @@ final class JvmHeap implements HeapSizer.Heap {
     public void shrink() {
         keepFree(IDLE_LEAST_FREE_PERCENT, IDLE_MOST_FREE_PERCENT);
         System.gc();
+    }
+
+    /** What the young generation takes of the heap at its present size. */
+    long youngBytes() {
+        return Math.min(
+                Long.parseLong(options.getVMOption("MaxNewSize").getValue()), sizeBytes() * YOUNG_PERCENT / 100);
     }
 
     private void keepFree(int leastPercent, int mostPercent) {

@@ -15,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Prepares a copy for a planned handover, while the old leader still serves. A server that has just started may have
- * its whole log to replay, and has neither loaded the engine's code nor compiled an expression.
+ * Prepares a copy for a planned handover, while the old leader still serves, and an idle server for its first load.
+ * A server that has just started may have its whole log to replay, and has neither loaded the engine's code nor compiled an expression.
  */
 public final class WarmUps {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -32,6 +32,11 @@ public final class WarmUps {
 
     private static final Duration LONGEST_DRILLING = Duration.ofSeconds(15);
 
+    private static final Duration LONGEST_IDLE_DRILLING = Duration.ofSeconds(30);
+
+    /** Deploys alone have a server's copies apply less than this. */
+    private static final long IDLE_BYTES = 8L << 20;
+
     /** The code is compiled once the compiler has worked for less than this part of a drill. */
     private static final double QUIET_COMPILER = 0.25;
 
@@ -46,6 +51,7 @@ public final class WarmUps {
     private final Calls calls;
     private final Tally tally;
     private volatile Consumer<BooleanSupplier> drill = _ -> {};
+    private volatile boolean loadComes;
 
     // Guarded by this, so that a second shard's warm-up waits for the first one's drills.
     private Duration drilled = Duration.ZERO;
@@ -102,19 +108,41 @@ public final class WarmUps {
     }
 
     /** At least once. Each drill connects afresh and starts new engines, so the code of a takeover is compiled too. */
-    private synchronized void drillFor(Duration budget) {
+    private void drillFor(Duration budget) {
+        loadComes = true;
+        synchronized (this) {
+            long terms = tally.terms.sum();
+            // A real takeover needs the processor, and warms the same code.
+            BooleanSupplier mustStop = () -> tally.terms.sum() != terms || Waiting.stopping();
+            drilled = drilled.plus(drillUntilCompiled(budget.minus(drilled), mustStop));
+        }
+    }
+
+    /** See {@link dev.tidelock.cluster.Member#drillWhileIdle}. */
+    public void drillWhileIdle(BooleanSupplier mustStop) {
+        var _ = drillUntilCompiled(LONGEST_IDLE_DRILLING, () -> mustStop.getAsBoolean() || !isIdle());
+    }
+
+    private boolean isIdle() {
+        return !loadComes
+                && isCold()
+                && copies.all().stream().mapToLong(Copy::appliedBytes).sum() < IDLE_BYTES;
+    }
+
+    /** Returns how long it took. */
+    private synchronized Duration drillUntilCompiled(Duration budget, BooleanSupplier mustStop) {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        long terms = tally.terms.sum();
-        // A real takeover needs the processor, and warms the same code.
-        BooleanSupplier mustStop = () -> tally.terms.sum() != terms || Waiting.stopping();
-        while (compiler != null && !compiled && drilled.compareTo(budget) <= 0 && !mustStop.getAsBoolean()) {
+        Duration spent = Duration.ZERO;
+        while (compiler != null && !compiled && spent.compareTo(budget) <= 0 && !mustStop.getAsBoolean()) {
             long compilingMillis = compiler.getTotalCompilationTime();
             Stopwatch watch = Stopwatch.createStarted();
             drill.accept(mustStop);
             Duration took = watch.elapsed();
-            drilled = drilled.plus(took);
-            compiled = compiler.getTotalCompilationTime() - compilingMillis <= QUIET_COMPILER * took.toMillis();
+            spent = spent.plus(took);
+            compiled = !mustStop.getAsBoolean()
+                    && compiler.getTotalCompilationTime() - compilingMillis <= QUIET_COMPILER * took.toMillis();
         }
+        return spent;
     }
 
     private boolean isCold() {
