@@ -6,10 +6,10 @@ package dev.tidelock.automaton;
  * <p>A question may pause the call, which then keeps what it has parsed and computed. So between {@link #enter} and
  * {@link #leave}, small work asks nothing, and large work first waits for {@linkplain Patience#takeRoom room}.
  */
-final class Effort {
+public final class Effort {
     private static final int UNITS_BETWEEN_QUESTIONS = 1024;
     private static final int UNITS_WITHOUT_ROOM = 16_384;
-    static final long NANOS_PER_UNIT = 30;
+    public static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
     private static final int BYTES_COMPARED_PER_UNIT = 64;
 
@@ -23,23 +23,23 @@ final class Effort {
     private boolean searching;
     private long shelfBytes;
 
-    void begin(Patience callers) {
+    public void begin(Patience callers) {
         patience = callers;
         units = 0;
     }
 
     /** Begins a call whose work adds to that of the last, so that many small ones can run out of one patience. */
-    void carryOn(Patience callers) {
+    public void carryOn(Patience callers) {
         patience = callers;
     }
 
     /** Begins a call of which many may run side by side. It needs its {@link #endSearch}. */
-    void beginSearch(Patience callers) {
+    public void beginSearch(Patience callers) {
         begin(callers);
         searching = true;
     }
 
-    void endSearch() {
+    public void endSearch() {
         keep(0);
         searching = false;
         // It may refer to the step that was found.
@@ -47,7 +47,7 @@ final class Effort {
     }
 
     /** A search keeps so many bytes of results. While they are many, it needs a shelf. */
-    void keep(long resultBytes) {
+    public void keep(long resultBytes) {
         if (searching && resultBytes > shelfBytes + RESULT_BYTES_WITHOUT_SHELF) {
             // Whoever has the shelf needs the room.
             if (hasRoom) {
@@ -63,12 +63,12 @@ final class Effort {
     }
 
     /** Begins work on parsed items. Calls may nest, and each needs its {@link #leave}. */
-    void enter() {
+    public void enter() {
         spend(0);
         entered++;
     }
 
-    void leave() {
+    public void leave() {
         if (--entered == 0 && hasRoom) {
             hasRoom = false;
             patience.returnRoom();
@@ -76,7 +76,7 @@ final class Effort {
     }
 
     /** To be called before the work, where that cannot be stopped half-way. */
-    void spend(long moreUnits) {
+    public void spend(long moreUnits) {
         units += moreUnits;
         if (entered > 0 && !hasRoom) {
             if (units < UNITS_WITHOUT_ROOM) {
@@ -95,12 +95,12 @@ final class Effort {
     }
 
     /** An item counts even if it is parsed already, since a simulation must not depend on what the collector has kept. */
-    void read(int bytes) {
+    public void read(int bytes) {
         spend(bytes / BYTES_READ_PER_UNIT);
     }
 
     /** For bytes that are hashed and compared, but not parsed. */
-    void compare(int bytes) {
+    public void compare(int bytes) {
         spend(bytes / BYTES_COMPARED_PER_UNIT);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tidelock.automaton;
 
-/** Decides how long one call of an {@link Automaton} may go on. Short calls never ask it. */
+/** Decides how long one call of an {@code Automaton} may go on. Short calls never ask it. */
 @FunctionalInterface
 public interface Patience {
     Patience ENDLESS = _ -> false;

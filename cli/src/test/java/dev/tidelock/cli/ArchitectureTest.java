@@ -104,7 +104,7 @@ class ArchitectureTest {
                 .resideInAnyPackage(packages("engine"), packages("automaton"), packages("replication.raft"))
                 // Its caller waits, so nothing runs side by side: the thread is only a larger stack.
                 .and()
-                .doNotHaveFullyQualifiedName("dev.tidelock.automaton.LargeStack")
+                .doNotHaveFullyQualifiedName("dev.tidelock.automaton.cel.LargeStack")
                 .should()
                 .accessTargetWhere(describe(
                         "it is a thread, socket, file, clock or random source",

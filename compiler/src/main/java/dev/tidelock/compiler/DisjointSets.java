@@ -3,14 +3,14 @@ package dev.tidelock.compiler;
 import java.util.stream.IntStream;
 
 /** Union-find over the numbers from 0. */
-final class DisjointSets {
+public final class DisjointSets {
     private final int[] parents;
 
-    DisjointSets(int size) {
+    public DisjointSets(int size) {
         parents = IntStream.range(0, size).toArray();
     }
 
-    int find(int member) {
+    public int find(int member) {
         int root = member;
         while (parents[root] != root) {
             parents[root] = parents[parents[root]];
@@ -20,7 +20,7 @@ final class DisjointSets {
     }
 
     /** Joins two sets, and returns their new root: the smaller of the two roots. */
-    int join(int first, int second) {
+    public int join(int first, int second) {
         int one = find(first);
         int other = find(second);
         parents[Math.max(one, other)] = Math.min(one, other);

@@ -29,7 +29,7 @@ public record Plan(List<Part> parts, Map<String, Integer> portShards, int region
         return parts.isEmpty() ? Settings.DEFAULT : parts.getFirst().settings();
     }
 
-    /** A guess at how busy the part will keep its shard, in the unit of {@link ShardSlot#load}. */
+    /** A guess at how busy the part will keep its shard, in the unit of {@code ShardSlot.load}. */
     public static long load(Part part) {
         return part.fragments().stream()
                 .mapToLong(fragment -> fragment.ends().stream()

@@ -4,7 +4,7 @@ package dev.tidelock.compiler;
 public final class PlanException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    PlanException(String message) {
+    public PlanException(String message) {
         super(message);
     }
 }

@@ -11,34 +11,34 @@ import java.util.Map;
  * Names the buffers and cells of one plan after their nodes. Stored plans are read by these names, so they must not
  * change between releases.
  */
-final class StateNames {
+public final class StateNames {
     // No node's name has a '>' or a '~', so a name can be taken apart, and a numbered one never meets another.
     private static final String ARROW = "->";
 
     private final Wiring wiring;
     private final Map<String, Integer> counts = new HashMap<>();
 
-    StateNames(Wiring wiring) {
+    public StateNames(Wiring wiring) {
         this.wiring = wiring;
     }
 
-    String buffer(int from, int to) {
+    public String buffer(int from, int to) {
         return unique(wiring.name(from) + ARROW + wiring.name(to));
     }
 
-    String buffer(Channel keyed) {
+    public String buffer(Channel keyed) {
         return buffer(keyed.inputs().getFirst(), keyed.outputs().getFirst());
     }
 
-    String cell(Channel channel, Primitive.Cell cell) {
+    public String cell(Channel channel, Primitive.Cell cell) {
         return unique(firstName(channel.inputs()) + ARROW + firstName(channel.outputs()) + ":$" + cell.name());
     }
 
-    String deadLetters(String place) {
+    public String deadLetters(String place) {
         return unique(place + ARROW + Connector.DEAD_LETTER);
     }
 
-    static String firstNode(String buffer) {
+    public static String firstNode(String buffer) {
         return buffer.substring(0, buffer.indexOf(ARROW));
     }
 

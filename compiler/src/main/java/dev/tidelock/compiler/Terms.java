@@ -11,11 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Looks into terms and guards: for the inputs and cells that they read, and for expressions. */
-final class Terms {
+public final class Terms {
     private Terms() {}
 
     /** An argument that its expression never names is only waited for, like a credit. */
-    static Set<Term> read(Term term) {
+    public static Set<Term> read(Term term) {
         return switch (term) {
             case Term.Input _, Term.Memory _ -> Set.of(term);
             case Term.Empty _, Term.Constant _ -> Set.of();
@@ -26,19 +26,19 @@ final class Terms {
         };
     }
 
-    static Set<Term> read(Guard guard) {
+    public static Set<Term> read(Guard guard) {
         return switch (guard) {
             case Guard.Equal equal -> union(Stream.of(read(equal.left()), read(equal.right())));
             case Guard.Not not -> union(not.guards().stream().map(Terms::read));
         };
     }
 
-    static Set<Term> union(Stream<Set<Term>> sets) {
+    public static Set<Term> union(Stream<Set<Term>> sets) {
         return sets.flatMap(Set::stream).collect(Collectors.toSet());
     }
 
     /** Whether the channel has an expression. */
-    static boolean canFail(Primitive primitive) {
+    public static boolean canFail(Primitive primitive) {
         return switch (primitive) {
             case Primitive.Filter _, Primitive.Transformer _ -> true;
             case Primitive.Rules rules ->

@@ -8,9 +8,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /** What follows from a connector alone: its synchronous regions, and who reads and writes each node. */
-final class Wiring {
-    final Connector connector;
-    final int regionCount;
+public final class Wiring {
+    public final Connector connector;
+    public final int regionCount;
 
     private final int[] regions;
     private final int[] writerCounts;
@@ -19,7 +19,7 @@ final class Wiring {
     private final BitSet nodesWithPorts = new BitSet();
     private final BitSet regionsWithReasons = new BitSet();
 
-    Wiring(Connector connector) {
+    public Wiring(Connector connector) {
         this.connector = connector;
         int nodes = connector.nodes().size();
         writerCounts = new int[nodes];
@@ -52,64 +52,64 @@ final class Wiring {
         }
     }
 
-    static boolean isBuffer(Channel channel) {
+    public static boolean isBuffer(Channel channel) {
         return isFifo(channel) || channel.primitive() instanceof Primitive.Keyed;
     }
 
-    static boolean isFifo(Channel channel) {
+    public static boolean isFifo(Channel channel) {
         return channel.primitive() instanceof Primitive.Fifo;
     }
 
-    static List<Integer> ends(Channel channel) {
+    public static List<Integer> ends(Channel channel) {
         List<Integer> nodes = new ArrayList<>(channel.inputs());
         nodes.addAll(channel.outputs());
         return nodes;
     }
 
     /** Whether the name is of a node of the main component, and not of one hidden in an instance. */
-    static boolean isMain(String node) {
+    public static boolean isMain(String node) {
         return node.indexOf('/') < 0;
     }
 
-    List<Channel> keyedBuffers() {
+    public List<Channel> keyedBuffers() {
         return connector.channels().stream()
                 .filter(channel -> channel.primitive() instanceof Primitive.Keyed)
                 .toList();
     }
 
-    int nodeCount() {
+    public int nodeCount() {
         return regions.length;
     }
 
-    String name(int node) {
+    public String name(int node) {
         return connector.nodes().get(node);
     }
 
-    Channel channel(int index) {
+    public Channel channel(int index) {
         return connector.channels().get(index);
     }
 
-    int region(int node) {
+    public int region(int node) {
         return regions[node];
     }
 
     /** For a buffer, the region that writes to its first input. */
-    int region(Channel channel) {
+    public int region(Channel channel) {
         return regions[firstNode(channel)];
     }
 
     /** Whether the node's region may lose an item or pass over a priority, for which it needs exact reasons. */
-    boolean needsReasons(int node) {
+    public boolean needsReasons(int node) {
         return regionsWithReasons.get(regions[node]);
     }
 
     /** Whether the node has no port and only hands items from one channel to one other. */
-    boolean isPlain(int node) {
+    public boolean isPlain(int node) {
         return writerCounts[node] == 1 && readerCounts[node] == 1 && !nodesWithPorts.get(node);
     }
 
     /** The channel that reads a plain node. */
-    int soleReader(int node) {
+    public int soleReader(int node) {
         return lastReaders[node];
     }
 

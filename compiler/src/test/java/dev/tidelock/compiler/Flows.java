@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Lists every way in which items can flow through a stateless net, by trying each row of each part. */
-final class Flows {
+public final class Flows {
     /** The inputs that flow, and the outputs that flow with the item of the first input, or else with {@code label}. */
     private record Row(List<String> inputs, List<String> outputs, String label) {}
 
@@ -18,7 +18,7 @@ final class Flows {
 
     private final List<Piece> pieces = new ArrayList<>();
 
-    void add(Primitive primitive, List<String> in, List<String> out) {
+    public void add(Primitive primitive, List<String> in, List<String> out) {
         List<Row> rows = new ArrayList<>(List.of(new Row(List.of(), List.of(), "")));
         switch (primitive) {
             case Primitive.Router _ -> out.forEach(one -> rows.add(new Row(in, List.of(one), "")));
@@ -30,14 +30,14 @@ final class Flows {
         pieces.add(new Piece(in, rows));
     }
 
-    void addEnd(String name, String node, boolean source) {
+    public void addEnd(String name, String node, boolean source) {
         List<String> in = source ? List.of() : List.of(node);
         Row flow = new Row(in, source ? List.of(node) : List.of(), "end " + name);
         pieces.add(new Piece(in, List.of(new Row(List.of(), List.of(), ""), flow)));
     }
 
     /** Each step as the ends that fire, with the origin of what each sink gets. */
-    Set<String> steps() {
+    public Set<String> steps() {
         Set<String> steps = new TreeSet<>();
         choose(new ArrayList<>(), Map.of(), steps);
         return steps;

@@ -1,7 +1,7 @@
 package dev.tidelock.treo;
 
 import com.google.common.base.Ascii;
-import dev.tidelock.automaton.Expressions;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.ConnectorLimits;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidelock.treo;
 
-import dev.tidelock.automaton.Expressions;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.treo.syntax.TreoParser.ArithmeticContext;
 import dev.tidelock.treo.syntax.TreoParser.CallContext;
 import dev.tidelock.treo.syntax.TreoParser.ItemContext;

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
 import com.google.common.collect.ImmutableSetMultimap;
 import dev.cel.common.ast.CelConstant;

@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import com.google.common.collect.Iterables;
 import dev.cel.common.Operator;
 import dev.cel.common.ast.CelExpr;
@@ -15,17 +16,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a failed evaluation failed on, for {@link Blame}. It descends to the innermost operation that fails although its
+ * Finds what a failed evaluation failed on, for {@code Blame}. It descends to the innermost operation that fails although its
  * operands do not. Of two operands, one is at fault if no other value in place of the second would do.
  */
-final class Diagnosis {
+public final class Diagnosis {
+    /**
+     * An evaluation in an atom that has failed.
+     *
+     * @param origin the first of all the ends that its arguments came from, or none
+     */
+    public record Evaluation(
+            int atom,
+            List<Term> terms,
+            Expression expression,
+            List<Value> arguments,
+            int origin,
+            ExpressionException failure) {}
+
     static final String INDEX = Operator.INDEX.getFunction();
 
     /**
      * @param fields all that the operands at fault are made from
      * @param missedLookUp whether a key was sought in vain, which a good key may be in a good table
      */
-    record Finding(Set<Reads.Field> fields, boolean missedLookUp) {}
+    public record Finding(Set<Reads.Field> fields, boolean missedLookUp) {}
 
     private final Expression expression;
     private final Effort effort;
@@ -36,7 +50,7 @@ final class Diagnosis {
     }
 
     /** It costs the failed evaluation once more for each level of the expression. */
-    static Finding of(Blame.Evaluation failed, Effort effort) {
+    public static Finding of(Evaluation failed, Effort effort) {
         Expression expression = failed.expression();
         Reads reads = Reads.in(expression);
         Finding undivided = all(expression.syntax(), reads);

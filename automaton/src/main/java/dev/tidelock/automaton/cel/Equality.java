@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import dev.cel.common.ast.CelExpr;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A conjunct such as {@code a.id == b.order.id}. If it is false, so is its whole expression, whatever the other arguments
  * are. A join can thus turn a pair of items down before it tries them with every third one.
  */
-record Equality(Path left, Path right) {
+public record Equality(Path left, Path right) {
     /** A variable, by its number, and the fields that lead into it. */
-    record Path(int variable, List<String> fields) {
+    public record Path(int variable, List<String> fields) {
         @Nullable
         Object in(Value item, Effort effort) throws IOException {
             effort.read(item.size());
@@ -42,7 +43,7 @@ record Equality(Path left, Path right) {
     }
 
     /** It judges only two texts or two whole numbers, and leaves the other cases to the library. */
-    boolean isFalse(Value leftItem, Value rightItem, Effort effort) {
+    public boolean isFalse(Value leftItem, Value rightItem, Effort effort) {
         effort.enter();
         try {
             Object one = left.in(leftItem, effort);

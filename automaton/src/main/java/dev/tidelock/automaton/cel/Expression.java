@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
@@ -18,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled CEL expression over items. Any thread may use it. */
-final class Expression {
+public final class Expression {
     static final String TOO_MUCH_TO_READ = "the items that it reads are too large together";
 
     /** Any two items fit, since a value takes two bytes at least. */
@@ -93,14 +94,14 @@ final class Expression {
     }
 
     /** An expression that gives the very item, if it passes the check. */
-    static Expression checking(InletCheck check) {
+    public static Expression checking(InletCheck check) {
         Expression checking = identity();
         checking.check = check;
         return checking;
     }
 
     /** See {@link Primitive.ResultCheck}. */
-    static Expression checkingResult() {
+    public static Expression checkingResult() {
         Expression checking = identity();
         checking.checksResult = true;
         return checking;
@@ -112,17 +113,17 @@ final class Expression {
     }
 
     /** Null unless it checks for a join, which has room for some items and not for others. */
-    @Nullable
+    public @Nullable
     Keys joinKeys() {
         return check != null && check.selective ? check.keys : null;
     }
 
     /** The expression that looks into the item: this one, or the key that it checks. */
-    Expression probe() {
+    public Expression probe() {
         return check == null || check.keys == null ? this : check.keys.expression;
     }
 
-    String text() {
+    public String text() {
         return text;
     }
 
@@ -131,11 +132,11 @@ final class Expression {
     }
 
     /** Equalities between arguments that must all hold for the result to be true. */
-    List<Equality> equalities() {
+    public List<Equality> equalities() {
         return Equality.in(syntax, variables);
     }
 
-    CelExpr syntax() {
+    public CelExpr syntax() {
         return syntax;
     }
 
@@ -155,12 +156,12 @@ final class Expression {
     }
 
     /** See {@link Comparisons#constants}. Empty if it has another shape. */
-    ImmutableSetMultimap<String, Object> comparedConstants() {
+    public ImmutableSetMultimap<String, Object> comparedConstants() {
         return comparedConstants;
     }
 
     /** Whether its comparisons alone decide on the item. */
-    boolean isPlainOn(Effort effort, Value item) {
+    public boolean isPlainOn(Effort effort, Value item) {
         effort.enter();
         try {
             effort.read(item.size());
@@ -172,7 +173,7 @@ final class Expression {
         }
     }
 
-    boolean holds(Effort effort, Value item) throws ExpressionException {
+    public boolean holds(Effort effort, Value item) throws ExpressionException {
         if (item.isWithheld()) {
             return false;
         }
@@ -191,7 +192,7 @@ final class Expression {
         }
     }
 
-    Value apply(Effort effort, Value... arguments) throws ExpressionException {
+    public Value apply(Effort effort, Value... arguments) throws ExpressionException {
         effort.enter();
         try {
             if (arguments.length == 1 && arguments[0].isWithheld()) {
@@ -214,7 +215,7 @@ final class Expression {
     }
 
     /** Asks the library, whatever the expression's shape. */
-    Object evaluate(Effort effort, Value... arguments) throws ExpressionException {
+    public Object evaluate(Effort effort, Value... arguments) throws ExpressionException {
         return evaluate(effort, arguments, result -> result);
     }
 

@@ -1,20 +1,20 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
 import com.google.common.base.Ascii;
 
 /** An expression gave no usable result for an item. */
-final class ExpressionException extends Exception {
+public final class ExpressionException extends Exception {
     private static final long serialVersionUID = 1;
     private static final int MAX_CHARACTERS = 300;
 
-    final String expression;
+    public final String expression;
 
-    ExpressionException(String expression, String cause) {
+    public ExpressionException(String expression, String cause) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
     }
 
-    String description() {
+    public String description() {
         return String.valueOf(getMessage());
     }
 

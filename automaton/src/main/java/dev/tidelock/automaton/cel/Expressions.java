@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -26,7 +27,7 @@ import java.util.regex.Pattern;
 /** The one CEL environment: standard functions, macros and extensions over JSON values, with a bounded cost. */
 public final class Expressions {
     /** The name by which a filter or transformer knows its item. */
-    static final String ITEM = "value";
+    public static final String ITEM = "value";
 
     static final int MAX_REGEX_INSTRUCTIONS = 500;
 
@@ -104,7 +105,7 @@ public final class Expressions {
     }
 
     /** Throws IllegalArgumentException if the expression has a {@link #problem}. */
-    static Expression compile(String expression, List<String> variables) {
+    public static Expression compile(String expression, List<String> variables) {
         Source source = new Source(expression, List.copyOf(variables));
         try {
             return COMPILED.get(

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,17 +8,17 @@ import org.jspecify.annotations.Nullable;
  * The equivalence classes of one field's contents: no {@linkplain Comparisons comparison} with the given constants tells two of a
  * class apart. They are false, true, each string, all other strings, each number, and each interval beside those.
  */
-final class FieldClasses {
+public final class FieldClasses {
     /** What only the library can judge has no class. */
-    static final int NONE = -1;
+    public static final int NONE = -1;
 
     private static final int OTHER_STRINGS = 2;
 
-    final String field;
+    public final String field;
     private final String[] strings;
     private final double[] numbers;
 
-    FieldClasses(String field, Collection<Object> constants) {
+    public FieldClasses(String field, Collection<Object> constants) {
         this.field = field;
         strings = constants.stream()
                 .filter(String.class::isInstance)
@@ -34,11 +34,11 @@ final class FieldClasses {
                 .toArray();
     }
 
-    int count() {
+    public int count() {
         return firstOfNumbers() + 2 * numbers.length + 1;
     }
 
-    int of(@Nullable Object content) {
+    public int of(@Nullable Object content) {
         if (content instanceof Boolean truth) {
             return truth ? 1 : 0;
         }

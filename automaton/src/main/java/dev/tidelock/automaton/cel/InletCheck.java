@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
@@ -7,7 +8,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the items at an input of a join or jobs, as part of the step that brings them. So the buffer never gets one that it cannot use. */
-final class InletCheck {
+public final class InletCheck {
     final @Nullable Keys keys;
 
     /** Whether the buffer has room for some items and not for others. */
@@ -17,7 +18,7 @@ final class InletCheck {
     private final int mostBytes;
     private final String source;
 
-    InletCheck(Primitive.InletCheck check) {
+    public InletCheck(Primitive.InletCheck check) {
         Primitive.Keyed buffer = check.buffer();
         results = buffer instanceof Primitive.Jobs && check.input() == Primitive.Jobs.RESULT;
         keys = results || buffer.key().isEmpty() ? null : new Keys(buffer.key());

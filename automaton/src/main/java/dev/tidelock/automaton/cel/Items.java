@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Converts between items and CEL's values. What has been parsed is left on the item: one small field for good, or the
  * whole tree until the next garbage collection, so that an item in a buffer does not keep it alive.
  */
-final class Items {
+public final class Items {
     static final String OPAQUE = "the item is opaque bytes, not JSON";
 
     private static final int MAX_RESULT_BYTES = 1 << 20;
@@ -98,7 +99,7 @@ final class Items {
     }
 
     /** A field of an item that is an object; null if there is none. */
-    static @Nullable Object field(Value item, String name) throws IOException {
+    public static @Nullable Object field(Value item, String name) throws IOException {
         Object decoded = item.decoded();
         if (decoded instanceof Field field && field.name().equals(name)) {
             return field.content();
@@ -118,7 +119,7 @@ final class Items {
     }
 
     /** Whether two items are the same JSON value or the same bytes. */
-    static boolean same(Value left, Value right, Effort effort) {
+    public static boolean same(Value left, Value right, Effort effort) {
         effort.enter();
         try {
             effort.read(left.size() + right.size());

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
 import static java.util.Objects.requireNonNull;
 

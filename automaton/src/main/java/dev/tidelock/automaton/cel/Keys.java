@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;

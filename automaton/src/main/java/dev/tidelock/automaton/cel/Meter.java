@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
+import dev.tidelock.automaton.Effort;
 import com.google.common.collect.Iterables;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;

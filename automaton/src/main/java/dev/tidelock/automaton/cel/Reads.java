@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.cel;
 
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loops for each macro's variable that is in scope, what its range is made from
  */
-record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops) {
+public record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops) {
     /** What lies at a path of keys and list indexes in an argument. The empty path is all of it. */
-    record Field(int argument, List<Object> path) {}
+    public record Field(int argument, List<Object> path) {}
 
-    static Reads in(Expression expression) {
+    public static Reads in(Expression expression) {
         return new Reads(expression.variables(), Map.of());
     }
 
@@ -32,7 +32,7 @@ record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops) {
     }
 
     /** What the field at that path of the part's result is made from. */
-    Set<Field> of(CelExpr part, List<Object> path) {
+    public Set<Field> of(CelExpr part, List<Object> path) {
         if (part.getKind() == CelExpr.ExprKind.Kind.IDENT) {
             int argument = variables.indexOf(part.ident().name());
             return loops.getOrDefault(part.ident().name(), argument < 0 ? Set.of() : Set.of(new Field(argument, path)));

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.deadlock;
 
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;

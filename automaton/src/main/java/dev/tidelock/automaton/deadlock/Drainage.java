@@ -1,5 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.deadlock;
 
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.View;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.BitSet;

@@ -1,5 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.deadlock;
 
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.Circuit;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import java.util.ArrayList;

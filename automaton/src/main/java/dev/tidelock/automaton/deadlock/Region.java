@@ -1,5 +1,18 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.deadlock;
 
+import dev.tidelock.automaton.search.Judge;
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.Causes;
+import dev.tidelock.automaton.search.Colouring;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Ages;
+import dev.tidelock.automaton.search.View;
+import dev.tidelock.automaton.search.Decision;
+import dev.tidelock.automaton.search.IntSet;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.search.Search;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.BitSet;

@@ -1,5 +1,9 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.deadlock;
 
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.search.RuleTable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;

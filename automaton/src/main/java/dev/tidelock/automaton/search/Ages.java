@@ -1,9 +1,9 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import java.util.Arrays;
 
 /** Who has waited longest. What has no clock of its own goes behind all that were waiting when it was last served. */
-final class Ages {
+public final class Ages {
     /** The age of a terminal that is not waiting. */
     static final long NEVER = Long.MAX_VALUE;
 
@@ -15,7 +15,7 @@ final class Ages {
     private long latest = Long.MIN_VALUE;
     private long serials;
 
-    Ages(Circuit circuit, Ends ends) {
+    public Ages(Circuit circuit, Ends ends) {
         this.circuit = circuit;
         this.ends = ends;
         floor = new long[circuit.atoms];

@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.BitSet;

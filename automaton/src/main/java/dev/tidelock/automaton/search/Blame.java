@@ -1,6 +1,11 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import com.google.common.primitives.Ints;
+import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.Reads;
+import dev.tidelock.automaton.cel.Diagnosis;
+import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
@@ -18,19 +23,6 @@ import org.jspecify.annotations.Nullable;
  * operands at fault were made. Of several, a put goes first, since its client is told and nothing acknowledged is lost.
  */
 final class Blame {
-    /**
-     * An evaluation in an atom that has failed.
-     *
-     * @param origin the {@linkplain #first first} of all the ends that its arguments came from, or none
-     */
-    record Evaluation(
-            int atom,
-            List<Term> terms,
-            Expression expression,
-            List<Value> arguments,
-            int origin,
-            ExpressionException failure) {}
-
     /** The acknowledged items of these ends may be at fault as well as the one that was blamed. */
     record Doubt(Evaluation evaluation, List<Integer> suspects) {}
 

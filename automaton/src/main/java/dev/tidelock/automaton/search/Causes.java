@@ -1,11 +1,11 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /**
  * Which decisions a fact rests on, so that a failure undoes only a decision that had a part in it. A cause is an int:
  * {@link #NONE}, the negated level of one decision, or the number of a union of two causes.
  */
-final class Causes {
-    static final int NONE = 0;
+public final class Causes {
+    public static final int NONE = 0;
 
     private static final int STRIDE = 3;
 

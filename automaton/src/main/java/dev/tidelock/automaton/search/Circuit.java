@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -15,30 +16,30 @@ import org.jspecify.annotations.Nullable;
  * terminals: the ends under their own numbers, then the unmatched cut wires. An atom's wires are numbered in a row,
  * inputs first.
  */
-final class Circuit {
-    static final int NONE = -1;
+public final class Circuit {
+    public static final int NONE = -1;
 
-    final int ends;
-    final int terminals;
-    final int atoms;
+    public final int ends;
+    public final int terminals;
+    public final int atoms;
     final int nodes;
     final int wires;
-    final Kind[] kind;
-    final int[] firstWire;
-    final int[] firstOutput;
-    final int[] atomOf;
-    final int[] nodeOf;
+    public final Kind[] kind;
+    public final int[] firstWire;
+    public final int[] firstOutput;
+    public final int[] atomOf;
+    public final int[] nodeOf;
     /** Each node's reading wires. Those of sinks come first, so that a step which lacks one fails early. */
-    final int[][] readers;
+    public final int[][] readers;
 
-    final int[][] writers;
+    public final int[][] writers;
 
     private final List<End> endList;
     private final List<Cut> openCuts;
     private final List<String> nodeNames;
     private final @Nullable Object[] behaviour;
 
-    Circuit(List<Fragment> fragments) {
+    public Circuit(List<Fragment> fragments) {
         this(new Wiring(fragments, false));
     }
 
@@ -104,7 +105,7 @@ final class Circuit {
     }
 
     /** The node at the atom's first wire: its first input, or a source's output. */
-    int firstNode(int atom) {
+    public int firstNode(int atom) {
         return nodeOf[firstWire[atom]];
     }
 
@@ -113,12 +114,12 @@ final class Circuit {
         return wire == firstWire[atomOf[wire]] ? wire + 1 : wire - 1;
     }
 
-    boolean has(Kind wanted) {
+    public boolean has(Kind wanted) {
         return Arrays.asList(kind).contains(wanted);
     }
 
     /** Whether a step can begin at the atom. */
-    boolean originates(int atom) {
+    public boolean originates(int atom) {
         return switch (kind[atom]) {
             case SOURCE, SPOUT -> true;
             case RULES -> rules(atom).originates;
@@ -137,7 +138,7 @@ final class Circuit {
         return Wiring.BORDER.equals(behaviour[atom]);
     }
 
-    End end(int end) {
+    public End end(int end) {
         return endList.get(end);
     }
 
@@ -145,15 +146,15 @@ final class Circuit {
         return openCuts.get(terminal - ends);
     }
 
-    String nodeName(int node) {
+    public String nodeName(int node) {
         return nodeNames.get(node);
     }
 
-    Expression expression(int atom) {
+    public Expression expression(int atom) {
         return (Expression) Objects.requireNonNull(behaviour[atom]);
     }
 
-    RuleTable rules(int atom) {
+    public RuleTable rules(int atom) {
         return (RuleTable) Objects.requireNonNull(behaviour[atom]);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import dev.tidelock.model.Value;
 import java.util.Arrays;
@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * A partial colouring with data: which wires flow, and with what. It only grows, and is cut back to a {@link Mark}.
  * Whatever it does not mention has no flow.
  */
-final class Colouring {
+public final class Colouring {
     /** The mode of an atom that has no flow. */
-    static final int IDLE = -1;
+    public static final int IDLE = -1;
     /** The mode of an atom that an item has reached, and that has yet to choose what to do with it. */
     static final int PENDING = -2;
     /** Modes of a lossy, filter or transformer. A source's is its choice, a router's its wire, and so on. */
-    static final int PASS = 0;
+    public static final int PASS = 0;
 
-    static final int LOSE = 1;
+    public static final int LOSE = 1;
 
     private static final int CHANGE_STRIDE = 3;
     private static final int NEED_STRIDE = 4;
@@ -42,34 +42,34 @@ final class Colouring {
     }
 
     /** An expression failed, and the item of the end {@code origin} is blamed. */
-    record Failure(int origin, Blame.@Nullable Doubt doubt, Step.Fault fault) {}
+    public record Failure(int origin, Blame.@Nullable Doubt doubt, Step.Fault fault) {}
 
     private static final Mark EMPTY = new Mark();
 
     final Causes causes = new Causes();
     /** The flowing nodes, in the order in which they got their values. */
-    final IntList nodes = new IntList();
+    public final IntList nodes = new IntList();
     /** The terminals and routers whose state has limited the search. Undoing does not forget them. */
     final IntSet reads;
 
-    final int[] mode;
+    public final int[] mode;
     final int[] atomCause;
-    final int[] writer;
+    public final int[] writer;
     final int[] nodeCause;
     /** The source or cell that a node's value came from, or none. */
-    final int[] origin;
+    public final int[] origin;
     /** Whether the item that a source gave has been looked at, so that another client's item might fare better. */
-    final boolean[] inspected;
+    public final boolean[] inspected;
     /** For the cells of the rules that fire: whether the rule uses the content up, so that nothing is made from it later. */
     final boolean[] consumed;
     /** The content after the step, for the cells of the rules that fire. */
-    final @Nullable Value[] nextCell;
+    public final @Nullable Value[] nextCell;
 
-    @Nullable
+    public @Nullable
     Failure failure;
 
     /** Whether a rule fires that an unknown value might disable. */
-    boolean guessed;
+    public boolean guessed;
 
     /** Of all the values that expressions have made for this candidate. */
     long resultBytes;
@@ -107,7 +107,7 @@ final class Colouring {
         return writer[node] != Circuit.NONE;
     }
 
-    Value value(int node) {
+    public Value value(int node) {
         return Objects.requireNonNull(value[node]);
     }
 
@@ -127,12 +127,12 @@ final class Colouring {
         atomCause[atom] = cause;
     }
 
-    int changes() {
+    public int changes() {
         return changes.size() / CHANGE_STRIDE;
     }
 
     /** The atom that a change drew into the colouring, or none if it was there already. */
-    int drawnIn(int change) {
+    public int drawnIn(int change) {
         return changes.get(change * CHANGE_STRIDE + 1) == IDLE ? changes.get(change * CHANGE_STRIDE) : Circuit.NONE;
     }
 
@@ -144,7 +144,7 @@ final class Colouring {
     }
 
     /** Records that the node must flow. */
-    void need(int node, int cause) {
+    public void need(int node, int cause) {
         if (!flows(node)) {
             needs.add(node);
             needs.add(cause);

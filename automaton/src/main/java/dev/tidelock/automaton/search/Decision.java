@@ -1,9 +1,9 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import org.jspecify.annotations.Nullable;
 
 /** One level of a search: the mode of a pending atom, or which origin fires and how. It is used again and again. */
-final class Decision {
+public final class Decision {
     final Colouring.Mark mark = new Colouring.Mark();
     /** The earlier levels that had a part in the failure of the alternatives tried so far. */
     final IntList blamed = new IntList();
@@ -32,7 +32,7 @@ final class Decision {
 
     /** The order in which alternatives are tried. Without outlets, a router's outputs are tried as they are numbered. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Preferences(Ages ages, @Nullable Outlets outlets, int[] firstRule) {}
+    public record Preferences(Ages ages, @Nullable Outlets outlets, int[] firstRule) {}
 
     Decision(Flow flow, Preferences preferences) {
         this.flow = flow;

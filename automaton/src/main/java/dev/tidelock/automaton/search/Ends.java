@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;

@@ -1,9 +1,14 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import static dev.tidelock.automaton.Colouring.IDLE;
-import static dev.tidelock.automaton.Colouring.LOSE;
-import static dev.tidelock.automaton.Colouring.PASS;
-import static dev.tidelock.automaton.Colouring.PENDING;
+import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.ExpressionException;
+import static dev.tidelock.automaton.search.Colouring.IDLE;
+import static dev.tidelock.automaton.search.Colouring.LOSE;
+import static dev.tidelock.automaton.search.Colouring.PASS;
+import static dev.tidelock.automaton.search.Colouring.PENDING;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.model.Buffer;
@@ -206,7 +211,7 @@ final class Flow {
     }
 
     /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
-    void expressionFailed(Blame.Evaluation failed, int cause, int node) {
+    void expressionFailed(Evaluation failed, int cause, int node) {
         if (failed.origin() == Circuit.NONE) {
             fail(cause, node);
         } else if (colouring.failure == null) {
@@ -342,7 +347,7 @@ final class Flow {
             }
         } catch (ExpressionException e) {
             expressionFailed(
-                    new Blame.Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e),
+                    new Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e),
                     cause,
                     node);
             passOrPostpone(atom, cause);

@@ -1,15 +1,15 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import java.util.Arrays;
 
 /** A growable list of ints that allocates only when it grows. */
-final class IntList {
+public final class IntList {
     static final int[] NONE = {};
 
     private int[] items = NONE;
     private int size;
 
-    int size() {
+    public int size() {
         return size;
     }
 
@@ -21,7 +21,7 @@ final class IntList {
         return size == 0;
     }
 
-    int get(int index) {
+    public int get(int index) {
         return items[index];
     }
 

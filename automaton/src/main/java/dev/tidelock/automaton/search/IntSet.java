@@ -1,16 +1,16 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /** A set of small ints in the order of their arrival. Clearing it costs in proportion to its size. */
-final class IntSet {
+public final class IntSet {
     private final boolean[] present;
     private final IntList members = new IntList();
 
-    IntSet(int bound) {
+    public IntSet(int bound) {
         present = new boolean[bound];
     }
 
     /** Returns whether the member is new. */
-    boolean add(int member) {
+    public boolean add(int member) {
         if (present[member]) {
             return false;
         }
@@ -23,11 +23,11 @@ final class IntSet {
         return present[member];
     }
 
-    int size() {
+    public int size() {
         return members.size();
     }
 
-    int get(int index) {
+    public int get(int index) {
         return members.get(index);
     }
 

@@ -1,8 +1,9 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import static dev.tidelock.automaton.Colouring.LOSE;
-import static dev.tidelock.automaton.Colouring.PASS;
-import static dev.tidelock.automaton.Colouring.PENDING;
+import dev.tidelock.automaton.Effort;
+import static dev.tidelock.automaton.search.Colouring.LOSE;
+import static dev.tidelock.automaton.search.Colouring.PASS;
+import static dev.tidelock.automaton.search.Colouring.PENDING;
 
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,9 +15,9 @@ import java.util.stream.IntStream;
  * Context dependence: decides whether a candidate may lose what it loses and pass over what it passes over. It looks
  * for a rival that would rule the candidate out, in a view where all that is uncertain favours the rival.
  */
-final class Judge {
+public final class Judge {
     /** When a priority merger may take its low input, besides when its high input flows in no candidate. */
-    enum Leniency {
+    public enum Leniency {
         /** Never. This is cheap, and enough unless priorities oppose each other. */
         NONE,
         /** When the high input has a reason in the three-colouring. */
@@ -32,7 +33,7 @@ final class Judge {
     final IntSet reasons;
 
     /** Holds the rival after a conviction. */
-    final Search rivals;
+    public final Search rivals;
 
     private final Circuit circuit;
     private final View.Possible view;
@@ -44,7 +45,7 @@ final class Judge {
 
     private boolean lenient;
 
-    Judge(Circuit circuit, Ends ends, Decision.Preferences preferences, Effort effort) {
+    public Judge(Circuit circuit, Ends ends, Decision.Preferences preferences, Effort effort) {
         this.circuit = circuit;
         view = new View.Possible(circuit, ends, new BitSet(0));
         reasons = new IntSet(circuit.ends);
@@ -58,7 +59,7 @@ final class Judge {
     }
 
     /** The lossy or priority merger at which the candidate is, or may be, ruled out. None if it is allowed. */
-    int objection(Colouring candidate, Leniency leniency) {
+    public int objection(Colouring candidate, Leniency leniency) {
         reasons.clear();
         losers.clear();
         priorityReasons.clear();

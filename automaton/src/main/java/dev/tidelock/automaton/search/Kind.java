@@ -1,7 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /** What an atom of a {@link Circuit} does. An unmatched cut wire is a source or a sink that is never ready. */
-enum Kind {
+public enum Kind {
     SOURCE,
     SINK,
     CELL,

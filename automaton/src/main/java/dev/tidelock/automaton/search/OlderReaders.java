@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /**
  * Keeps a writer from drawing another's item away from a reader who has waited longer than itself. A router that is drawn

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,6 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import static dev.tidelock.automaton.Colouring.IDLE;
+import dev.tidelock.automaton.cel.ExpressionException;
+import static dev.tidelock.automaton.search.Colouring.IDLE;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.model.End;

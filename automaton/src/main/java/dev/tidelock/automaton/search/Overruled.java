@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /**
  * The seeds whose candidates lost to a rival. A rival can vanish unannounced, so every call looks at them again. Those

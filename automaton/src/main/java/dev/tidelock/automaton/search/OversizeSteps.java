@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import dev.tidelock.model.Value;
 import java.util.List;

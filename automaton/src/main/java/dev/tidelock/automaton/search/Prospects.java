@@ -1,5 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Effort;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;

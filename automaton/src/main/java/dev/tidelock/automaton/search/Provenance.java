@@ -1,5 +1,7 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.Reads;
 import dev.tidelock.model.Term;
 import java.util.ArrayDeque;
 import java.util.BitSet;

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;

@@ -1,5 +1,10 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
+import dev.tidelock.automaton.cel.Items;
+import dev.tidelock.automaton.cel.Equality;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
@@ -269,7 +274,7 @@ final class RuleFiring {
             return result;
         } catch (ExpressionException e) {
             flow.expressionFailed(
-                    new Blame.Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e),
+                    new Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e),
                     cause,
                     someNode());
             return View.UNKNOWN;

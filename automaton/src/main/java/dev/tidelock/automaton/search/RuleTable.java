@@ -1,5 +1,8 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Equality;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
@@ -12,14 +15,14 @@ import java.util.List;
 import java.util.Objects;
 
 /** The rules of one rule-based atom, with what each reads worked out. Ports are numbered in a row, inputs first. */
-final class RuleTable {
+public final class RuleTable {
     private static final Value TRUE = Value.json("true");
 
     /** An equality that a guard requires between two inputs. */
     record Match(int left, int right, Equality equality) {}
 
     /** One rule. */
-    static final class Row {
+    public static final class Row {
         final Rule rule;
         final BitSet ports = new BitSet();
         /** For each of the rule's outputs, the inputs that its value is made from. */
@@ -32,7 +35,7 @@ final class RuleTable {
         /** Parts of the late guards, which can be judged as soon as their two inputs flow. */
         final List<Match> matches = new ArrayList<>(0);
         /** The ends of the cells that it reads or writes. */
-        int[] cells = IntList.NONE;
+        public int[] cells = IntList.NONE;
 
         /** The ends of those that it empties, or fills with something that is not made from their content. */
         int[] consumed = IntList.NONE;
@@ -54,12 +57,12 @@ final class RuleTable {
         }
     }
 
-    final Row[] rows;
+    public final Row[] rows;
     /** Each cell's end. */
-    final int[] cells;
+    public final int[] cells;
 
-    final List<Expression> calls = new ArrayList<>();
-    final List<Value> constants = new ArrayList<>();
+    public final List<Expression> calls = new ArrayList<>();
+    public final List<Value> constants = new ArrayList<>();
     final boolean originates;
     /** For each output, the inputs that it is made from in any rule. */
     final BitSet[] feeds;
@@ -85,7 +88,7 @@ final class RuleTable {
     }
 
     /** Whether a cell only holds items that inputs bring. Any other is the atom's own state, which no put can replace. */
-    boolean holdsItems(int cell) {
+    public boolean holdsItems(int cell) {
         return filled.get(cell) && !accumulated.get(cell);
     }
 

@@ -1,5 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.Effort;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Completes a colouring to a candidate, by depth-first search that jumps back to the latest decision with a part in
  * each failure. Needs are met first, then routers and rules choose, and lossies come last, since losing always works.
  */
-final class Search {
+public final class Search {
     /** Finding a step is NP-complete, and one writer must not hold up its region for ever. */
     private static final int MAX_BACKJUMPS = 200_000;
 
@@ -16,7 +17,7 @@ final class Search {
     private static final int MAX_BLAMED_LEVELS = 1 << 21;
 
     final Flow flow;
-    final Colouring colouring;
+    public final Colouring colouring;
 
     private final Decision.Preferences preferences;
     private final boolean decidesOptions;
@@ -33,14 +34,14 @@ final class Search {
     private boolean writersAreSeeds;
 
     /** A search that only asks whether a candidate exists need not decide options, and leaves lossies pending. */
-    Search(Circuit circuit, View view, Decision.Preferences preferences, boolean decidesOptions, Effort effort) {
+    public Search(Circuit circuit, View view, Decision.Preferences preferences, boolean decidesOptions, Effort effort) {
         this.preferences = preferences;
         this.decidesOptions = decidesOptions;
         flow = new Flow(circuit, view, preferences.ages(), effort);
         colouring = flow.colouring;
     }
 
-    void reset() {
+    public void reset() {
         flow.reset();
         if (blamedLevels >= MAX_BLAMED_LEVELS) {
             decisions.clear();
@@ -59,14 +60,14 @@ final class Search {
     }
 
     /** A measure of the effort since this was last asked, which does not depend on the machine. */
-    long takeWork() {
+    public long takeWork() {
         long done = work + flow.takeWork();
         work = 0;
         return done;
     }
 
     /** Whether the last search ended for lack of time, and so proves nothing. */
-    boolean gaveUp() {
+    public boolean gaveUp() {
         return backjumps > MAX_BACKJUMPS;
     }
 
@@ -87,7 +88,7 @@ final class Search {
     }
 
     /** Requires that this origin fires. */
-    void seed(int origin) {
+    public void seed(int origin) {
         seed.clear();
         seed.add(origin);
         writersAreSeeds = origin < flow.circuit.ends;
@@ -132,7 +133,7 @@ final class Search {
     }
 
     /** Gives up the present candidate alone. */
-    void reject() {
+    public void reject() {
         reject(everyDecision());
     }
 
@@ -156,7 +157,7 @@ final class Search {
     }
 
     /** Returns whether the colouring is now a candidate. If not, there is none left. */
-    boolean solve() {
+    public boolean solve() {
         while (true) {
             if (!flow.propagate()) {
                 if (!backjump()) {

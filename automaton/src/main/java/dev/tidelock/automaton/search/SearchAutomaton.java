@@ -1,6 +1,8 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Judge.Leniency;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.search.Judge.Leniency;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;

@@ -1,6 +1,6 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Judge.Leniency;
+import dev.tidelock.automaton.search.Judge.Leniency;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 

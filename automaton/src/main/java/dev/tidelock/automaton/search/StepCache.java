@@ -1,5 +1,8 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Items;
+import dev.tidelock.automaton.cel.FieldClasses;
+import dev.tidelock.automaton.Effort;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.tidelock.model.Value;

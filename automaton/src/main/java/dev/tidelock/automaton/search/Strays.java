@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 /** Finds out whether a candidate is made of several firings that share no wire. */
 final class Strays {

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;
@@ -6,7 +6,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The terminals as one search is to see them: as they are, or as they might be. */
-interface View {
+public interface View {
     /** Any item. Every test of it may come out either way. It is compared by identity. */
     Value UNKNOWN = new Value(ByteString.EMPTY, true);
 

@@ -1,5 +1,8 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.Expressions;
+import dev.tidelock.automaton.cel.InletCheck;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.tidelock.model.Cut;

@@ -1,4 +1,4 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,9 +1,9 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import static dev.tidelock.automaton.AutomatonTest.DRAIN;
-import static dev.tidelock.automaton.AutomatonTest.LOSSY;
-import static dev.tidelock.automaton.AutomatonTest.ROUTER;
-import static dev.tidelock.automaton.AutomatonTest.SYNC;
+import static dev.tidelock.automaton.search.AutomatonTest.DRAIN;
+import static dev.tidelock.automaton.search.AutomatonTest.LOSSY;
+import static dev.tidelock.automaton.search.AutomatonTest.ROUTER;
+import static dev.tidelock.automaton.search.AutomatonTest.SYNC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.model.Primitive;

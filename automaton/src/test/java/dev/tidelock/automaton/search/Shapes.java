@@ -1,10 +1,10 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
-import static dev.tidelock.automaton.AutomatonTest.DRAIN;
-import static dev.tidelock.automaton.AutomatonTest.LOSSY;
-import static dev.tidelock.automaton.AutomatonTest.PRIORITY;
-import static dev.tidelock.automaton.AutomatonTest.ROUTER;
-import static dev.tidelock.automaton.AutomatonTest.SYNC;
+import static dev.tidelock.automaton.search.AutomatonTest.DRAIN;
+import static dev.tidelock.automaton.search.AutomatonTest.LOSSY;
+import static dev.tidelock.automaton.search.AutomatonTest.PRIORITY;
+import static dev.tidelock.automaton.search.AutomatonTest.ROUTER;
+import static dev.tidelock.automaton.search.AutomatonTest.SYNC;
 
 import dev.tidelock.model.Primitive;
 import java.util.stream.Collectors;

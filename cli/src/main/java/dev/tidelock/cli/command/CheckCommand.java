@@ -1,6 +1,6 @@
 package dev.tidelock.cli.command;
 
-import dev.tidelock.automaton.Deadlocks;
+import dev.tidelock.automaton.deadlock.Deadlocks;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Port;
 import dev.tidelock.compiler.Plan;

@@ -1,10 +1,10 @@
 package dev.tidelock.cli.command;
 
 import com.google.common.io.MoreFiles;
-import dev.tidelock.compiler.PlacementFile;
+import dev.tidelock.compiler.place.PlacementFile;
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.treo.Treo;

@@ -1,7 +1,7 @@
 package dev.tidelock.cli.command;
 
 import com.google.common.io.MoreFiles;
-import dev.tidelock.compiler.Drawing;
+import dev.tidelock.compiler.draw.Drawing;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Connector;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package dev.tidelock.cluster.admin;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.tidelock.automaton.Deadlocks;
+import dev.tidelock.automaton.deadlock.Deadlocks;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.tidelock.automaton.Keys;
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;

@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.common.collect.Iterables;
-import dev.tidelock.automaton.Expressions;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Part;

@@ -13,7 +13,7 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.upgrade.Shards;
-import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
 import java.util.List;

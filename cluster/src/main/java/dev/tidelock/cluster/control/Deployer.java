@@ -20,7 +20,7 @@ import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
-import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;

@@ -8,7 +8,7 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.Planner;
+import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;

@@ -3,9 +3,9 @@ package dev.tidelock.cluster.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.compiler.Succession;
-import dev.tidelock.compiler.Succession.Holder;
-import dev.tidelock.compiler.Succession.Match;
+import dev.tidelock.compiler.compare.Succession;
+import dev.tidelock.compiler.compare.Succession.Holder;
+import dev.tidelock.compiler.compare.Succession.Match;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Staffing;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
 import java.util.Collection;

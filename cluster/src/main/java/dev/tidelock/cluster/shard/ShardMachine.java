@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.automaton.Expressions;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;

@@ -1,6 +1,6 @@
 package dev.tidelock.cluster.upgrade;
 
-import dev.tidelock.automaton.Absences;
+import dev.tidelock.automaton.search.Absences;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Fragment;

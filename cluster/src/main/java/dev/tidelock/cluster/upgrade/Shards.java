@@ -5,7 +5,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.Inheritance.Found;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.Orders;
-import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.engine.Stock;
 import java.util.List;
 import java.util.Map;

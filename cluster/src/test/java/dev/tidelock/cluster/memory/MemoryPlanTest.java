@@ -3,7 +3,7 @@ package dev.tidelock.cluster.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.memory.WorkPool.Task;
 import java.time.Duration;

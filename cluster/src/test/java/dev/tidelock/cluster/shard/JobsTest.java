@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Host;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;

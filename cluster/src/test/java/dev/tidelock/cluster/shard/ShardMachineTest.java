@@ -3,8 +3,8 @@ package dev.tidelock.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Overflow;

@@ -2,8 +2,8 @@ package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.treo.Treo;

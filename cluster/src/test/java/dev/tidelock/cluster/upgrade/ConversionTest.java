@@ -15,7 +15,7 @@ import dev.tidelock.cluster.control.TokensTest;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.End;

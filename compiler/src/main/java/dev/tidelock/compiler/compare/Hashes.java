@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;

@@ -1,6 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
-import dev.tidelock.compiler.FlowGraph.Direction;
-import dev.tidelock.compiler.FlowGraph.Edge;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.FlowGraph.Direction;
-import dev.tidelock.compiler.FlowGraph.Edge;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;

@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,5 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
+import dev.tidelock.compiler.DisjointSets;
+import dev.tidelock.compiler.Plan;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;

@@ -1,7 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.FlowGraph.Direction;
-import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.Succession.Holder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;

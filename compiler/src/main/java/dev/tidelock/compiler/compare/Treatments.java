@@ -1,6 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.FlowGraph.Direction;
+import dev.tidelock.compiler.Wiring;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.model.Connector.Channel;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.FlowGraph.Direction;
-import dev.tidelock.compiler.FlowGraph.Edge;
-import dev.tidelock.compiler.Succession.Holder;
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.FlowGraph.Edge;
+import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Term;
 import java.util.ArrayList;

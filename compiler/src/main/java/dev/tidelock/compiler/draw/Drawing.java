@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.draw;
 
+import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Connector;
 import java.util.LinkedHashMap;
 import java.util.List;

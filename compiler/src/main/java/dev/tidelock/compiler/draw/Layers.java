@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.draw;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.draw;
 
 import com.google.common.xml.XmlEscapers;
 import com.google.errorprone.annotations.FormatMethod;

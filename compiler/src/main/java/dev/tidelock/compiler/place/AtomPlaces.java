@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Chooses the shard of each synchronous channel, once its nodes have theirs. */
-final class AtomPlaces {
+public final class AtomPlaces {
     /** Channels on one shard that all write, or all read, one node elsewhere. They share a wire. */
     record Wire(int node, int shard, boolean writes) {}
 
     private final int[] nodeShards;
     private final Map<Wire, Integer> possibleUsers = new HashMap<>();
 
-    AtomPlaces(Connector connector, int[] nodeShards) {
+    public AtomPlaces(Connector connector, int[] nodeShards) {
         this.nodeShards = nodeShards;
         for (Channel channel : connector.channels()) {
             if (isPipe(channel) && writerShard(channel) != readerShard(channel)) {
@@ -26,7 +26,7 @@ final class AtomPlaces {
         }
     }
 
-    int shardOf(Channel channel) {
+    public int shardOf(Channel channel) {
         if (channel.primitive() instanceof Primitive.Lossy) {
             return readerShard(channel);
         }

@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Wiring;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.Connector.Channel;
@@ -25,14 +26,14 @@ import java.util.stream.IntStream;
  * Fuses fifos that follow each other with nothing but plain nodes and syncs between them. The fused buffer behaves as
  * the chain does when each hidden move is made as soon as it can be.
  */
-final class Chains {
+public final class Chains {
     /**
      * One or more fifos as one buffer.
      *
      * @param initial oldest first
      * @param inner the nodes between the fifos, which no fragment has
      */
-    record Chain(int from, int to, int capacity, List<Value> initial, List<Integer> inner) {}
+    public record Chain(int from, int to, int capacity, List<Value> initial, List<Integer> inner) {}
 
     /** The way from the fifo {@code before}, through {@code nodes}, to the next {@code fifo}. */
     private record Link(int before, int fifo, List<Integer> nodes) {}
@@ -65,11 +66,11 @@ final class Chains {
     }
 
     /** The chains of a plan that was made earlier, given the nodes at which its buffers begin. */
-    static Chains beginningAt(Wiring wiring, IntPredicate beginsBuffer) {
+    public static Chains beginningAt(Wiring wiring, IntPredicate beginsBuffer) {
         return new Chains(wiring, link -> !beginsBuffer.test(link.nodes().getLast()));
     }
 
-    List<Chain> all() {
+    public List<Chain> all() {
         return chains;
     }
 
@@ -77,7 +78,7 @@ final class Chains {
      * The chains that only placement or the largest capacity keeps apart, each list from its writer to its reader. Every
      * placement has the same lines, in the same order, closed rings aside.
      */
-    List<List<Chain>> lines() {
+    public List<List<Chain>> lines() {
         Map<Integer, Chain> byFirstNode = new HashMap<>();
         chains.forEach(chain -> byFirstNode.put(chain.from(), chain));
         IdentityHashMap<Chain, Chain> next = new IdentityHashMap<>();

@@ -1,5 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.DisjointSets;
+import dev.tidelock.compiler.Wiring;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Connector.Channel;

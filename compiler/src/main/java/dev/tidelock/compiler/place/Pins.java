@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.PlanException;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import java.util.Arrays;

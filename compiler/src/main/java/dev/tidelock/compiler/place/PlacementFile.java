@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.PlanException;
 import com.google.common.base.Ascii;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.NearNames;

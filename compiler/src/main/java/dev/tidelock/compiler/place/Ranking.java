@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;

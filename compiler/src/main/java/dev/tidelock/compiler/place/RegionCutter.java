@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;

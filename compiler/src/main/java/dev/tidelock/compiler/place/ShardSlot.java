@@ -1,4 +1,4 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.Objects;
  * @param site where its leader should run
  * @param machine on which its leader should run
  * @param siteDurable whether all its copies are at {@code site}; only nodes with {@code durability: site} go there
- * @param load the sum of {@link Plan#load} over the parts that it already runs
+ * @param load the sum of {@code Plan.load} over the parts that it already runs
  * @param remote whether its site is far from all others, which makes it a slow place to decide steps that cross a cut
  */
 public record ShardSlot(int id, String site, String machine, boolean siteDurable, long load, boolean remote) {

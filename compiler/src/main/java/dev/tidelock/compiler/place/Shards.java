@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.PlanException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

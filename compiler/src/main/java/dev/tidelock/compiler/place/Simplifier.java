@@ -1,5 +1,6 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

@@ -1,5 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.draw;
 
+import dev.tidelock.compiler.Plans;
+import dev.tidelock.compiler.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.model.Connector;

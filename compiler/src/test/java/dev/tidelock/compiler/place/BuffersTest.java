@@ -1,5 +1,7 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Plans;
+import dev.tidelock.compiler.Plan;
 import static dev.tidelock.compiler.Plans.at;
 import static dev.tidelock.compiler.Plans.buffers;
 import static dev.tidelock.compiler.Plans.compile;

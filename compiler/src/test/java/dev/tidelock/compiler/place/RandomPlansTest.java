@@ -1,5 +1,9 @@
-package dev.tidelock.compiler;
+package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Flows;
+import dev.tidelock.compiler.Plans;
+import dev.tidelock.compiler.Wiring;
+import dev.tidelock.compiler.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 

@@ -7,7 +7,7 @@ public interface Coupling {
     /** How many more items an input has places for. */
     long room();
 
-    /** See {@link dev.tidelock.automaton.Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
+    /** See {@link dev.tidelock.automaton.search.Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
     int groupRoom(Value item);
 
     /** Whether an item that it does not accept may be accepted as soon as the steps under way are over. */

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.commit;
 
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.History;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;

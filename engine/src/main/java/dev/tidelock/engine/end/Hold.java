@@ -1,6 +1,6 @@
 package dev.tidelock.engine.end;
 
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;

@@ -1,7 +1,7 @@
 package dev.tidelock.engine.end;
 
-import dev.tidelock.automaton.Ends;
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;

@@ -1,7 +1,7 @@
 package dev.tidelock.engine.end;
 
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.Host;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.fold;
 
-import dev.tidelock.automaton.Pipeline;
+import dev.tidelock.automaton.cel.Pipeline;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

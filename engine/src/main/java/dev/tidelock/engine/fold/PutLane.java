@@ -1,6 +1,6 @@
 package dev.tidelock.engine.fold;
 
-import dev.tidelock.automaton.Pipeline;
+import dev.tidelock.automaton.cel.Pipeline;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.port.ClientLane;

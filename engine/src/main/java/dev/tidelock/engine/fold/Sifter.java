@@ -3,7 +3,7 @@ package dev.tidelock.engine.fold;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Pipeline;
+import dev.tidelock.automaton.cel.Pipeline;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Aside;

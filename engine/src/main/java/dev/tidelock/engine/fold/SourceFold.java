@@ -2,7 +2,7 @@ package dev.tidelock.engine.fold;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Pipeline;
+import dev.tidelock.automaton.cel.Pipeline;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;

@@ -8,8 +8,8 @@ import static dev.tidelock.model.Primitive.Jobs.WORK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import dev.tidelock.automaton.JobResult;
-import dev.tidelock.automaton.Keys;
+import dev.tidelock.automaton.cel.JobResult;
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.keyed;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;

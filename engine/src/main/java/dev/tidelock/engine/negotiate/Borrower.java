@@ -1,7 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;

@@ -3,7 +3,7 @@ package dev.tidelock.engine.negotiate;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Prospects;
+import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Fold;

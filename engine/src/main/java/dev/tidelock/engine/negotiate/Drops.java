@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Pipeline;
+import dev.tidelock.automaton.cel.Pipeline;
 import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.end.Allowance;
 import dev.tidelock.engine.end.Aside;

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Obstacle;
+import dev.tidelock.automaton.search.Obstacle;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;

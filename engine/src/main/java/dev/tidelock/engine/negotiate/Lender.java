@@ -1,6 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;

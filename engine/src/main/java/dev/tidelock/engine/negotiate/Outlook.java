@@ -1,6 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Value;

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.commit.Round;
 import dev.tidelock.engine.end.Hold;

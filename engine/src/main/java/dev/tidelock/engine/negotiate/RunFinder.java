@@ -2,7 +2,7 @@ package dev.tidelock.engine.negotiate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;

@@ -1,9 +1,9 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Prospects;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.Piece;

@@ -1,7 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Ends;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.model.End;

@@ -1,8 +1,8 @@
 package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Prospects;
-import dev.tidelock.automaton.Sieve;
+import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Sifting;

@@ -2,8 +2,8 @@ package dev.tidelock.engine.negotiate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Automaton;
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Automaton;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;

@@ -2,7 +2,7 @@ package dev.tidelock.engine.part;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Pool;
 import dev.tidelock.engine.Space;

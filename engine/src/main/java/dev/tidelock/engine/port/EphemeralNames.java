@@ -1,6 +1,6 @@
 package dev.tidelock.engine.port;
 
-import dev.tidelock.automaton.JobResult;
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Timers;

@@ -2,7 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Obstacle;
+import dev.tidelock.automaton.search.Obstacle;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.buffer.BufferEnd;

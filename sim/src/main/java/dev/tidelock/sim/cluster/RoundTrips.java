@@ -1,8 +1,8 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Prospects;
+import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.tidelock.sim.cluster;
 
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;

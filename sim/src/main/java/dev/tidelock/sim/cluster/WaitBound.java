@@ -3,9 +3,9 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Prospects;
+import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;

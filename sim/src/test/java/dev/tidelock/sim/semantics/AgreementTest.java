@@ -3,8 +3,8 @@ package dev.tidelock.sim.semantics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Sieve;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Sieve;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

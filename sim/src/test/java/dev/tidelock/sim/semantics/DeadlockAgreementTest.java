@@ -2,8 +2,8 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.automaton.Deadlocks;
-import dev.tidelock.automaton.Deadlocks.Verdict;
+import dev.tidelock.automaton.deadlock.Deadlocks;
+import dev.tidelock.automaton.deadlock.Deadlocks.Verdict;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;

@@ -3,11 +3,11 @@ package dev.tidelock.sim.semantics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tidelock.automaton.Deadlocks;
-import dev.tidelock.automaton.Deadlocks.Report;
-import dev.tidelock.automaton.Deadlocks.Verdict;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.automaton.deadlock.Deadlocks;
+import dev.tidelock.automaton.deadlock.Deadlocks.Report;
+import dev.tidelock.automaton.deadlock.Deadlocks.Verdict;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Part;
 import dev.tidelock.treo.Treo;

@@ -2,8 +2,8 @@ package dev.tidelock.sim.semantics;
 
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Fragment;

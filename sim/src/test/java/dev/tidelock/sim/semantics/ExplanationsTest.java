@@ -2,8 +2,8 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.automaton.Obstacle;
-import dev.tidelock.automaton.Step;
+import dev.tidelock.automaton.search.Obstacle;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

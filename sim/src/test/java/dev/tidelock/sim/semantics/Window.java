@@ -1,7 +1,7 @@
 package dev.tidelock.sim.semantics;
 
-import dev.tidelock.automaton.Automaton;
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Automaton;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;

@@ -1,0 +1,2 @@
+/** Checks a whole connector for deadlocks before it runs. Start at {@link Deadlocks}. */
+package dev.tidelock.automaton.deadlock;

@@ -1,0 +1,2 @@
+/** Draws a connector. Start at {@link Drawing}. */
+package dev.tidelock.compiler.draw;
