@@ -1,6 +1,6 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.bench.Workload.Role;
 import dev.tidelock.client.ClusterOptions;

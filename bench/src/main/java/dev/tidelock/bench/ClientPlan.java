@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of a run, with their rates and sites. Every process of the run works out the same. */
-final class Cast {
+final class ClientPlan {
     /**
      * One client.
      *
@@ -46,7 +46,7 @@ final class Cast {
     private final Map<Integer, Draw> latestDraws = new HashMap<>();
 
     /** The hot connectors are drawn {@code draws} times in the run. */
-    Cast(Workload workload, double rate, long seed, List<String> sites, long draws) {
+    ClientPlan(Workload workload, double rate, long seed, List<String> sites, long draws) {
         this.sites = sites;
         this.rate = rate;
         this.seed = seed;

@@ -1,7 +1,7 @@
 package dev.tidelock.bench;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.client.Callback;
 import dev.tidelock.client.Outcome;
@@ -32,7 +32,7 @@ final class Reader {
     private final Tally tally = new Tally();
     private final ItemId id = new ItemId();
 
-    private Appetite appetite;
+    private TakeWindow takeWindow;
     private byte[] scratch = new byte[0];
     /** Takes that are unsettled and not cancelled. */
     private int outstanding;
@@ -69,7 +69,7 @@ final class Reader {
         log = stage.log("take", port);
         steps = stage.results().steps(member.entryIndex());
         takeCount = stage.progress().newTakeCount();
-        appetite = Appetite.of(entry);
+        takeWindow = TakeWindow.of(entry);
     }
 
     void start() {
@@ -86,7 +86,7 @@ final class Reader {
     void drain() {
         draining = true;
         active = true;
-        appetite = Appetite.unlimited();
+        takeWindow = TakeWindow.unlimited();
         grant(timeline.now());
     }
 
@@ -117,7 +117,7 @@ final class Reader {
             cancelledBelow = port.nextSeq();
             outstanding = 0;
             port.cancel();
-            appetite.paused(completedInBurst);
+            takeWindow.paused(completedInBurst);
             completedInBurst = 0;
         }
         grant(nowNanos);
@@ -134,7 +134,7 @@ final class Reader {
     }
 
     private void grant(long nowNanos) {
-        int wanted = appetite.wanted(outstanding + (entry.handler() == null ? 0 : unfinished), nowNanos);
+        int wanted = takeWindow.wanted(outstanding + (entry.handler() == null ? 0 : unfinished), nowNanos);
         int count = wanted > 0 && active ? Math.min(wanted, port.room()) : 0;
         if (count > 0) {
             outstanding += count;

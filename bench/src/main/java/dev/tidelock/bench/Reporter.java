@@ -3,7 +3,7 @@ package dev.tidelock.bench;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Workload.Entry;
 import dev.tidelock.bench.Workload.Port;
 import dev.tidelock.model.Json;
@@ -104,7 +104,7 @@ final class Reporter {
         double offered = 0;
         long backlog = 0;
         boolean writes = false;
-        for (Member member : results.cast.members()) {
+        for (Member member : results.clientPlan.members()) {
             Deliveries deliveries = results.deliveries(member.number());
             Long acknowledged = results.acknowledgedAtStop.get(member.number());
             if (deliveries != null && acknowledged != null && entries.contains(member.entryIndex())) {

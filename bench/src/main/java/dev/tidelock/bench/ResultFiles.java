@@ -4,7 +4,7 @@ import static dev.tidelock.bench.BenchOptions.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Results.Saved;
 import dev.tidelock.model.Json;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class ResultFiles {
             }
             results.merge(saved);
         }
-        for (Member member : results.cast.members()) {
+        for (Member member : results.clientPlan.members()) {
             require(
                     drivenIn.containsKey(member.number()),
                     "a result is missing: none has the client of " + member.port() + " at site " + member.site());

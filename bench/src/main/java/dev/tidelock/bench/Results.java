@@ -1,7 +1,7 @@
 package dev.tidelock.bench;
 
 import com.google.common.collect.Maps;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.verify.Findings;
 import dev.tidelock.verify.KeyedChecker;
 import dev.tidelock.verify.LiveChecker;
@@ -70,7 +70,7 @@ final class Results implements AutoCloseable {
 
     final Workload workload;
     final Setting setting;
-    final Cast cast;
+    final ClientPlan clientPlan;
     final List<Tally> tallies;
     final Transcript transcript;
     final Map<String, LiveChecker> checkers = new LinkedHashMap<>();
@@ -89,12 +89,13 @@ final class Results implements AutoCloseable {
         this.setting = setting;
         clockError = partial ? Transcript.CLOCK_ERROR : Duration.ZERO;
         transcript = new Transcript(workload, partial);
-        cast = new Cast(workload, setting.rate(), setting.seed(), setting.sites(), setting.draws());
+        clientPlan = new ClientPlan(workload, setting.rate(), setting.seed(), setting.sites(), setting.draws());
         tallies = Stream.generate(Tally::new).limit(workload.load().size()).toList();
         steps = Stream.generate(StepCounter::new).limit(workload.load().size()).toList();
-        deliveries = new Deliveries[cast.members().size()];
+        deliveries = new Deliveries[clientPlan.members().size()];
         // Half of the timed items are shared evenly, and half in proportion to the writers' rates.
-        List<Member> writers = cast.members().stream().filter(Member::writes).toList();
+        List<Member> writers =
+                clientPlan.members().stream().filter(Member::writes).toList();
         double total = writers.stream().mapToDouble(Member::putsPerSecond).sum();
         for (Member writer : writers) {
             double share = (1.0 / writers.size() + (total > 0 ? writer.putsPerSecond() / total : 0)) / 2;
@@ -169,7 +170,7 @@ final class Results implements AutoCloseable {
 
     Saved save(List<Member> members, String workloadHash) {
         List<Deliveries.Saved> seen = new ArrayList<>();
-        for (Member member : cast.members()) {
+        for (Member member : clientPlan.members()) {
             Deliveries ofWriter = deliveries(member.number());
             if (ofWriter != null && checkers.containsKey(member.port().connector())) {
                 seen.add(ofWriter.save(member.number()));

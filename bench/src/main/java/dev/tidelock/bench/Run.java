@@ -3,7 +3,7 @@ package dev.tidelock.bench;
 import static dev.tidelock.bench.BenchOptions.require;
 
 import com.google.common.base.Throwables;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.bench.Results.Setting;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.TidelockException;
@@ -61,7 +61,7 @@ final class Run {
     }
 
     private Report perform(Results results, @Nullable History history) throws InterruptedException {
-        List<Member> members = results.cast.part(options.site, options.part, options.parts);
+        List<Member> members = results.clientPlan.part(options.site, options.part, options.parts);
 
         options.say("deploying " + workload.deployments().size() + " connectors");
         inParallel(workload.deployments().values(), DEPLOYS_AT_ONCE, deployment -> {

@@ -1,6 +1,6 @@
 package dev.tidelock.bench;
 
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -60,7 +60,7 @@ final class Source {
 
     void start() {
         if (isOpenLoop()) {
-            putsPerSecond = stage.results().cast.putsPerSecond(member, draw);
+            putsPerSecond = stage.results().clientPlan.putsPerSecond(member, draw);
             drawNextDue();
         }
         wakeAt(dueNanos);
@@ -154,7 +154,7 @@ final class Source {
                 return;
             }
             activeNanos = reshuffleAt;
-            putsPerSecond = stage.results().cast.putsPerSecond(member, ++draw);
+            putsPerSecond = stage.results().clientPlan.putsPerSecond(member, ++draw);
         }
     }
 

@@ -5,13 +5,13 @@ import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.TakeCredits;
 
 /** Decides how many takes a reader grants while it is active. */
-interface Appetite {
+interface TakeWindow {
     int wanted(int outstanding, long nowNanos);
 
     /** The reader's burst has ended, having completed this many takes. */
     default void paused(long completed) {}
 
-    static Appetite of(Entry entry) {
+    static TakeWindow of(Entry entry) {
         if (entry.takesPerSecond() > 0) {
             return new Paced(entry.takesPerSecond() / entry.clients(), entry.window());
         }
@@ -21,13 +21,13 @@ interface Appetite {
         return entry.burst().pauses() ? new Bursty() : unlimited();
     }
 
-    static Appetite unlimited() {
+    static TakeWindow unlimited() {
         TakeCredits credits = new TakeCredits(SessionOptions.MAX_WINDOW);
         return (outstanding, _) -> credits.topUp(outstanding);
     }
 
     /** Grants at a steady rate. Unused takes pile up for at most a quarter of a second's worth. */
-    final class Paced implements Appetite {
+    final class Paced implements TakeWindow {
         private final double perNano;
         private final int mostOutstanding;
         private double earned;
@@ -49,7 +49,7 @@ interface Appetite {
     }
 
     /** Grants a little more than the last burst used, because every take left over costs the cluster a refusal. */
-    final class Bursty implements Appetite {
+    final class Bursty implements TakeWindow {
         private static final int MIN_STOCK = 16;
 
         private int stock = 64;

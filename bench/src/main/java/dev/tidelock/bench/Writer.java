@@ -1,7 +1,7 @@
 package dev.tidelock.bench;
 
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import dev.tidelock.client.Callback;
 import dev.tidelock.client.Outcome;
 import dev.tidelock.client.Payload;

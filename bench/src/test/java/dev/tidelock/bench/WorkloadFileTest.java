@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tidelock.bench.Cast.Member;
+import dev.tidelock.bench.ClientPlan.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,29 +72,29 @@ class WorkloadFileTest {
     @Test
     void quaymarkHasItsClientsRateAndSeededHotSpots() {
         Workload workload = WorkloadFile.read(QUAYMARK);
-        List<Member> members = new Cast(workload, 60_000, 1, SITES, 1).members();
+        List<Member> members = new ClientPlan(workload, 60_000, 1, SITES, 1).members();
 
         assertThat(members).hasSize(1_200);
         assertThat(members.stream().mapToDouble(Member::putsPerSecond).sum()).isCloseTo(60_000, within(0.01));
         assertThat(hottest(members).putsPerSecond()).isBetween(5_200.0, 5_250.0);
         assertThat(LongStream.range(1, 6)
-                        .mapToObj(seed -> hottest(new Cast(workload, 60_000, seed, SITES, 1).members()))
+                        .mapToObj(seed -> hottest(new ClientPlan(workload, 60_000, seed, SITES, 1).members()))
                         .distinct())
                 .hasSizeGreaterThan(1);
     }
 
     @Test
     void eachReshuffleMovesTheHotSpotsAndKeepsTheRate() {
-        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 5);
+        ClientPlan clientPlan = new ClientPlan(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 5);
         List<Member> hottest = new ArrayList<>();
         for (long next = 0; next < 5; next++) {
             long draw = next;
-            assertThat(cast.members().stream()
-                            .mapToDouble(member -> cast.putsPerSecond(member, draw))
+            assertThat(clientPlan.members().stream()
+                            .mapToDouble(member -> clientPlan.putsPerSecond(member, draw))
                             .sum())
                     .isCloseTo(60_000, within(0.01));
-            hottest.add(cast.members().stream()
-                    .max(Comparator.comparingDouble(member -> cast.putsPerSecond(member, draw)))
+            hottest.add(clientPlan.members().stream()
+                    .max(Comparator.comparingDouble(member -> clientPlan.putsPerSecond(member, draw)))
                     .orElseThrow());
         }
 
@@ -103,17 +103,17 @@ class WorkloadFileTest {
 
     @Test
     void everyClientIsInExactlyOnePart() {
-        Cast cast = new Cast(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 1);
+        ClientPlan clientPlan = new ClientPlan(WorkloadFile.read(QUAYMARK), 60_000, 1, SITES, 1);
         List<Member> driven = new ArrayList<>();
         for (String site : SITES) {
             for (int part = 1; part <= 3; part++) {
-                driven.addAll(cast.part(site, part, 3));
+                driven.addAll(clientPlan.part(site, part, 3));
             }
         }
 
         assertThat(driven.stream().map(Member::number).sorted())
-                .isEqualTo(cast.members().stream().map(Member::number).toList());
-        assertThatThrownBy(() -> cast.part("d", 1, 1)).hasMessageContaining("no site 'd'");
+                .isEqualTo(clientPlan.members().stream().map(Member::number).toList());
+        assertThatThrownBy(() -> clientPlan.part("d", 1, 1)).hasMessageContaining("no site 'd'");
     }
 
     private static Member hottest(List<Member> members) {

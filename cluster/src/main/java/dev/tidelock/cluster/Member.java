@@ -1,7 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.api.Status;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.storage.Disk;
@@ -30,7 +30,7 @@ public interface Member extends Venue, AutoCloseable {
     ClusterAdmin admin();
 
     /** The clients that are served here, so that their connectors can be run near them. */
-    Audience audience();
+    ClientLocator audience();
 
     /** Runs {@code drill}, as often as it pays, before this server takes over a busy shard while still cold. It is told when to stop. */
     void onWarmUp(Consumer<BooleanSupplier> drill);

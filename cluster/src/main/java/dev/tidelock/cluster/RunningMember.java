@@ -1,7 +1,7 @@
 package dev.tidelock.cluster;
 
 import com.google.common.io.Closer;
-import dev.tidelock.cluster.admin.AdminDesk;
+import dev.tidelock.cluster.admin.AdminDispatcher;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -15,7 +15,7 @@ import dev.tidelock.cluster.control.ForeignFolder;
 import dev.tidelock.cluster.control.LevelGuard;
 import dev.tidelock.cluster.control.Quarantine;
 import dev.tidelock.cluster.control.StartCheck;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
@@ -31,9 +31,9 @@ import dev.tidelock.cluster.shard.Loads;
 import dev.tidelock.cluster.shard.MoveOrders;
 import dev.tidelock.cluster.shard.Orders;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.Reconciler;
 import dev.tidelock.cluster.shard.Recoveries;
 import dev.tidelock.cluster.shard.Regrouping;
-import dev.tidelock.cluster.shard.Steward;
 import dev.tidelock.cluster.shard.Tally;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.shard.WarmUps;
@@ -64,13 +64,13 @@ final class RunningMember implements Member {
     private final Output output;
     private final Gauges gauges;
     private final WarmUps warmUps;
-    private final Steward steward;
+    private final Reconciler reconciler;
     private final Follower follower;
     private final LevelGuard levelGuard;
     private final StartCheck startCheck;
     private final Quarantine quarantine;
     private final Directory directory;
-    private final AdminDesk admin;
+    private final AdminDispatcher admin;
     private final Meter meter;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
     private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
@@ -139,16 +139,16 @@ final class RunningMember implements Member {
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
-        Audience audience = new Audience();
-        SlowWatch slowWatch = new SlowWatch(transport, folder.disk(), audience.contact());
+        ClientLocator clientLocator = new ClientLocator();
+        SlowWatch slowWatch = new SlowWatch(transport, folder.disk(), clientLocator.contact());
         pieces.register(loop.wakingClock().onTick(slowWatch::tick)::run);
-        steward = new Steward(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch);
+        reconciler = new Reconciler(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         startCheck = new StartCheck(calls, view, follower, copies);
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower);
-        admin = new AdminDesk(
+        admin = new AdminDispatcher(
                 self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls, copies.transfers());
 
         controller.serve(copies::lastOrders);
@@ -157,7 +157,7 @@ final class RunningMember implements Member {
         Orders orders = new Orders(copies, leaderCalls);
         orders.serve(calls);
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
-        meter = new Meter(copies, view, tally, audience, () -> slowWatch.isDemoted(view.get(), self.id()));
+        meter = new Meter(copies, view, tally, clientLocator, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
         new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get()).serve(calls);
         new Taps(self.id(), copies, calls).serve();
@@ -171,12 +171,12 @@ final class RunningMember implements Member {
         scrubber.start();
         pieces.register(scrubber::close);
         startCheck.start();
-        steward.start();
-        pieces.register(steward::close);
+        reconciler.start();
+        pieces.register(reconciler::close);
         follower.answerKnocks(quarantine::noteEmpty);
-        quarantine.start(stored, () -> follower.start(steward::found, steward::join));
+        quarantine.start(stored, () -> follower.start(reconciler::found, reconciler::join));
         adoption.start();
-        new ForeignFolder(transport, view, quarantine, steward).watch(calls);
+        new ForeignFolder(transport, view, quarantine, reconciler).watch(calls);
     }
 
     boolean isCleared(int shard) {
@@ -214,7 +214,7 @@ final class RunningMember implements Member {
     }
 
     @Override
-    public Audience audience() {
+    public ClientLocator audience() {
         return meter.audience();
     }
 
@@ -252,7 +252,7 @@ final class RunningMember implements Member {
         Health health = quarantine
                 .reason()
                 .map(why -> new Health(false, "this server " + why))
-                .orElseGet(steward::health);
+                .orElseGet(reconciler::health);
         // Its own shards show whether a server is in touch, if it has any.
         boolean bare = copies.held().stream().allMatch(shard -> shard == Shard.CATALOG);
         return health.ready() && bare && follower.isCutOff()

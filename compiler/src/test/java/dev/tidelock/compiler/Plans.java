@@ -1,7 +1,7 @@
 package dev.tidelock.compiler;
 
-import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;

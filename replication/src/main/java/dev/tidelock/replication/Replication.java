@@ -1,8 +1,8 @@
 package dev.tidelock.replication;
 
 import dev.tidelock.net.Transport;
+import dev.tidelock.replication.host.ReplicaEnvironment;
 import dev.tidelock.replication.host.Replicas;
-import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.MachineMemory;
 import java.io.IOException;
@@ -18,7 +18,10 @@ public interface Replication extends AutoCloseable {
             Transport transport, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
         return new Replicas(
-                Surroundings.real(transport, disk, witnesses), directory, options, MachineMemory.local(directory));
+                ReplicaEnvironment.real(transport, disk, witnesses),
+                directory,
+                options,
+                MachineMemory.local(directory));
     }
 
     /**

@@ -9,8 +9,8 @@ import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.TestProxy;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
+import dev.tidelock.replication.host.ReplicaEnvironment;
 import dev.tidelock.replication.host.Replicas;
-import dev.tidelock.replication.host.Surroundings;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.MachineMemory;
 import dev.tidelock.replication.storage.Seal;
@@ -116,7 +116,7 @@ final class TestCluster implements AutoCloseable {
 
     private Replication replicate(Transport transport) throws IOException {
         String id = transport.serverId();
-        var real = Surroundings.real(
+        var real = ReplicaEnvironment.real(
                 MutedTransport.of(transport, to -> muted.test(id, to)),
                 disks.getOrDefault(id, Disk.LOCAL),
                 (_, _) -> List.copyOf(witnesses.keySet()));

@@ -9,7 +9,7 @@ import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.MockUp;
@@ -91,10 +91,10 @@ final class Drill {
                         address,
                         null,
                         network,
-                        token.gatekeeper(),
+                        token.authenticator(),
                         new Ports(mockUp, metrics),
                         new Relief(mockUp, metrics),
-                        new Audience(),
+                        new ClientLocator(),
                         Tunnels.none(network),
                         admin,
                         metrics,

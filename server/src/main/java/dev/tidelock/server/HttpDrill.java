@@ -84,7 +84,7 @@ final class HttpDrill {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var routes = new Routes(
                 address.getHostString(),
-                token.gatekeeper(),
+                token.authenticator(),
                 Forwarder.toItself(ports, network),
                 admin,
                 metrics,

@@ -1,7 +1,7 @@
 package dev.tidelock.server;
 
 import dev.tidelock.server.api.Failure;
-import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.Authenticator;
 import java.util.UUID;
 
 /** Lets a server into a listener on which it practises, and nobody else. */
@@ -14,12 +14,12 @@ record OwnToken(String text) {
         return "Bearer " + text;
     }
 
-    Gatekeeper gatekeeper() {
+    Authenticator authenticator() {
         return authorization -> {
             if (!header().equals(authorization)) {
                 throw Failure.UNAUTHENTICATED.because("this listener is not for clients");
             }
-            return Gatekeeper.OPEN.admit(authorization);
+            return Authenticator.OPEN.admit(authorization);
         };
     }
 }

@@ -18,8 +18,8 @@ import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
+import dev.tidelock.server.security.Authenticator;
 import dev.tidelock.server.security.CertificateWatch;
-import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.ServerCredentials;
 import dev.tidelock.server.tunnel.Tunnels;
 import java.io.Closeable;
@@ -98,7 +98,7 @@ public final class TidelockServer implements AutoCloseable {
                 config.credentials() == null ? null : new ServerCredentials(config.credentials());
         CertificateWatch certificate =
                 credentials == null ? null : new CertificateWatch(credentials, config.advertisedHost());
-        Gatekeeper gatekeeper = Gatekeeper.of(credentials);
+        Authenticator authenticator = Authenticator.of(credentials);
         Closer parts = Closer.create();
         try {
             var loop = ServerLoop.start();
@@ -109,14 +109,14 @@ public final class TidelockServer implements AutoCloseable {
             Closer listeners = parts.register(Closer.create());
             Member member = members.start(memberConfig(config, addresses, certificate), loop);
             parts.register(member::close);
-            member.reportFaults(gatekeeper::fault);
+            member.reportFaults(authenticator::fault);
 
             var admin = new AdminApi(member.admin());
             listeners.register(admin::close);
             CompletableFuture<Void> started =
                     warmUp == null ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
             Supplier<Health> health = () -> {
-                Health now = gatekeeper.fault().isPresent() ? TURNING_AWAY : member.health();
+                Health now = authenticator.fault().isPresent() ? TURNING_AWAY : member.health();
                 return now.ready() && !started.isDone() ? WARMING_UP : now;
             };
             var metrics = new Metrics(member::readings, () -> health.get().ready());
@@ -128,14 +128,14 @@ public final class TidelockServer implements AutoCloseable {
             var ports = new Ports(member, metrics);
             var relief = new Relief(member, metrics);
             var forwarder = new Forwarder(ports, member, network);
-            var routes = new Routes(config.advertisedHost(), gatekeeper, forwarder, admin, metrics, health);
+            var routes = new Routes(config.advertisedHost(), authenticator, forwarder, admin, metrics, health);
             listeners.register(listen(
                     config.listen(),
                     () -> GrpcServer.start(
                             addresses.grpc(),
                             certificate,
                             network,
-                            gatekeeper,
+                            authenticator,
                             ports,
                             relief,
                             member.audience(),

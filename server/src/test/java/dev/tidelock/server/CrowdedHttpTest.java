@@ -11,7 +11,7 @@ import dev.tidelock.server.http.Routes;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.ports.Ports;
-import dev.tidelock.server.security.Gatekeeper;
+import dev.tidelock.server.security.Authenticator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,7 +56,7 @@ class CrowdedHttpTest {
     private static HttpServer listen(StubMember member, Network network, AdminApi admin) throws IOException {
         var metrics = new Metrics(member::readings, () -> true);
         Forwarder forwarder = Forwarder.toItself(new Ports(member, metrics), network);
-        var routes = new Routes("localhost", Gatekeeper.OPEN, forwarder, admin, metrics, member::health);
+        var routes = new Routes("localhost", Authenticator.OPEN, forwarder, admin, metrics, member::health);
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpServer.start(address, null, network, routes, admin, metrics);
     }

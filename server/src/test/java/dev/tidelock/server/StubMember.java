@@ -12,7 +12,7 @@ import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.cluster.api.Status;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.model.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ final class StubMember implements Member, Directory {
         shard.endTerm();
     }
 
-    private final Audience audience = new Audience();
+    private final ClientLocator clientLocator = new ClientLocator();
 
     @Override
     public Server self() {
@@ -115,8 +115,8 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public Audience audience() {
-        return audience;
+    public ClientLocator audience() {
+        return clientLocator;
     }
 
     @Override

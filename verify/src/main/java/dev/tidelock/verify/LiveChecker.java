@@ -198,17 +198,18 @@ public final class LiveChecker {
      */
     public static Findings finish(Collection<LiveChecker> checkers, boolean drained) {
         Report report = new Report();
-        List<Books> all = new ArrayList<>();
+        List<MergedDigests> all = new ArrayList<>();
         for (LiveChecker checker : checkers) {
-            Books books =
-                    new Books(checker.name, checker.wiring, checker.routes, checker.digests(SAMPLE_KEPT), drained);
-            books.digests.forEach(digest -> digest.found().forEach(report::add));
+            MergedDigests mergedDigests = new MergedDigests(
+                    checker.name, checker.wiring, checker.routes, checker.digests(SAMPLE_KEPT), drained);
+            mergedDigests.digests.forEach(digest -> digest.found().forEach(report::add));
             Map<Long, BitSet> settled = new HashMap<>();
             long countBefore = report.findings().count();
-            books.sources.forEach((stream, source) -> settled.put(stream, SourceAudit.run(books, source, report)));
-            PortAudit.run(books, report.findings().count() > countBefore, report);
-            SampleAudit.checkItems(books, settled, report);
-            all.add(books);
+            mergedDigests.sources.forEach(
+                    (stream, source) -> settled.put(stream, SourceAudit.run(mergedDigests, source, report)));
+            PortAudit.run(mergedDigests, report.findings().count() > countBefore, report);
+            SampleAudit.checkItems(mergedDigests, settled, report);
+            all.add(mergedDigests);
         }
         SampleAudit.checkSteps(all, report);
         return report.findings();

@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** The digests of all processes for one connector, laid out for the audits. */
-final class Books {
+final class MergedDigests {
     /** The puts of one writer and kind, and what should become of them. */
     record Source(long stream, Digest.Puts writer, Digest.Kind kind, Route route) {}
 
     final String name;
     final Wiring wiring;
-    final Catchment catchment;
+    final UpstreamSources upstreamSources;
     final List<Digest> digests;
     final boolean drained;
     /** By {@link ItemId#stream}. */
@@ -28,12 +28,12 @@ final class Books {
     private final BitSet cloggedBuffers = new BitSet();
     private final Map<String, Long> buffered = new HashMap<>();
 
-    Books(String name, Wiring wiring, Routes routes, List<Digest> digests, boolean drained) {
+    MergedDigests(String name, Wiring wiring, Routes routes, List<Digest> digests, boolean drained) {
         this.name = name;
         this.wiring = wiring;
         this.digests = digests;
         this.drained = drained;
-        catchment = new Catchment(wiring);
+        upstreamSources = new UpstreamSources(wiring);
         for (int port = 0; port < wiring.portCount(); port++) {
             readers.add(new ArrayList<>());
         }
@@ -93,13 +93,13 @@ final class Books {
 
     /** The most items that can still be on their way to the ports, whether rightly or not. */
     long mayHold(BitSet ports, boolean lingering) {
-        return lingering ? catchment.capacity(ports) : stillBuffered(ports);
+        return lingering ? upstreamSources.capacity(ports) : stillBuffered(ports);
     }
 
     /** How many items the cluster said were in buffers before the ports, after the run. */
     long stillBuffered(BitSet ports) {
         return buffered.entrySet().stream()
-                .filter(fill -> fill.getValue() > 0 && catchment.mayFeed(fill.getKey(), ports))
+                .filter(fill -> fill.getValue() > 0 && upstreamSources.mayFeed(fill.getKey(), ports))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
     }

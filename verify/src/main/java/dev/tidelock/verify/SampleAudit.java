@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks sampled operations one by one, for what sums cannot show. */
 final class SampleAudit {
     /** An operation, and the digest on whose clock it was timed. */
-    private record Seen(Books books, int clock, Sighting sighting) {
+    private record Seen(MergedDigests books, int clock, Sighting sighting) {
         String place() {
             return books.place(sighting.port());
         }
@@ -33,9 +33,9 @@ final class SampleAudit {
     private SampleAudit() {}
 
     /** Looks for step ids that are shared by operations which cannot have fired together. */
-    static void checkSteps(List<Books> connectors, Report report) {
+    static void checkSteps(List<MergedDigests> connectors, Report report) {
         Map<Long, List<Seen>> bySteps = new LinkedHashMap<>();
-        for (Books books : connectors) {
+        for (MergedDigests books : connectors) {
             for (int clock = 0; clock < books.digests.size(); clock++) {
                 for (Sighting sighting : books.digests.get(clock).bySteps().sightings()) {
                     bySteps.computeIfAbsent(sighting.step(), _ -> new ArrayList<>())
@@ -91,7 +91,7 @@ final class SampleAudit {
      *
      * @param settled for each stream, the ports that its sums have dealt with
      */
-    static void checkItems(Books books, Map<Long, BitSet> settled, Report report) {
+    static void checkItems(MergedDigests books, Map<Long, BitSet> settled, Report report) {
         long threshold = books.digests.stream()
                 .mapToLong(digest -> digest.byItems().threshold())
                 .min()
@@ -110,7 +110,7 @@ final class SampleAudit {
                     }
                 });
         for (Sighting take : takes) {
-            Books.Source source = books.sources.get(ItemId.stream(take.id()));
+            MergedDigests.Source source = books.sources.get(ItemId.stream(take.id()));
             Route.Arrival arrival =
                     source == null ? null : source.route().arrivals().get(take.port());
             if (source == null

@@ -15,8 +15,8 @@ import java.util.Objects;
 
 /** Sets the puts of one writer and kind against the takes of those items. */
 final class SourceAudit {
-    private final Books books;
-    private final Books.Source source;
+    private final MergedDigests mergedDigests;
+    private final MergedDigests.Source source;
     private final Report report;
     private final Route route;
     private final Sum acknowledged;
@@ -24,8 +24,8 @@ final class SourceAudit {
     /** The ports for which a fault in the sums has been reported; wider shares would only repeat it. */
     private final BitSet faulted = new BitSet();
 
-    private SourceAudit(Books books, Books.Source source, Report report) {
-        this.books = books;
+    private SourceAudit(MergedDigests mergedDigests, MergedDigests.Source source, Report report) {
+        this.mergedDigests = mergedDigests;
         this.source = source;
         this.report = report;
         route = source.route();
@@ -34,8 +34,8 @@ final class SourceAudit {
     }
 
     /** Returns the ports whose takes of these items need no further look: they are known exactly, or to be wrong. */
-    static BitSet run(Books books, Books.Source source, Report report) {
-        return new SourceAudit(books, source, report).run();
+    static BitSet run(MergedDigests mergedDigests, MergedDigests.Source source, Report report) {
+        return new SourceAudit(mergedDigests, source, report).run();
     }
 
     private BitSet run() {
@@ -62,7 +62,7 @@ final class SourceAudit {
     }
 
     private List<Digest.Stream> streams(Route.Share share) {
-        return books.readers(share.ports()).stream()
+        return mergedDigests.readers(share.ports()).stream()
                 .map(reader -> reader.streams().get(source.stream()))
                 .filter(Objects::nonNull)
                 .toList();
@@ -87,10 +87,10 @@ final class SourceAudit {
 
     private void compare(Route.Share share, Sum taken) {
         // A take whose answer is unknown, or whose value was damaged, may have had any of the items.
-        long unseen = books.total(share.ports(), reader -> reader.unknown() + reader.changed());
-        long held = books.mayHold(share.ports(), books.mayLinger(route)) * share.most();
+        long unseen = mergedDigests.total(share.ports(), reader -> reader.unknown() + reader.changed());
+        long held = mergedDigests.mayHold(share.ports(), mergedDigests.mayLinger(route)) * share.most();
         // A sole reader's last takes cannot have had an item that was ahead of one that it got.
-        List<Digest.Takes> readers = books.readers(share.ports());
+        List<Digest.Takes> readers = mergedDigests.readers(share.ports());
         long unseenAhead = readers.size() == 1 && readers.getFirst().unknownLast()
                 ? readers.getFirst().changed()
                 : unseen;
@@ -106,8 +106,8 @@ final class SourceAudit {
         } else if (share.exactlyOne() && unsettled == 0 && taken.count == acknowledged.count) {
             fault(share, LOST, 1, "got the right number of items, but one in place of another");
         } else if (share.exactlyOne() && unsettled > 0 && unseen + held == 0) {
-            report.undecided(books.place(share.ports()) + ": " + unsettled + " puts of " + books.writer(source)
-                    + " have no known outcome, so its items were only counted");
+            report.undecided(mergedDigests.place(share.ports()) + ": " + unsettled + " puts of "
+                    + mergedDigests.writer(source) + " have no known outcome, so its items were only counted");
         }
     }
 
@@ -153,27 +153,29 @@ final class SourceAudit {
 
     private void fault(Route.Share share, Violation.Kind kind, long count, String what) {
         faulted.or(share.ports());
-        report.add(kind, count, "%s %s (from %s)", books.place(share.ports()), what, books.writer(source));
+        report.add(
+                kind, count, "%s %s (from %s)", mergedDigests.place(share.ports()), what, mergedDigests.writer(source));
     }
 
     private void checkOrder(int port, Route.Arrival arrival) {
-        for (Digest.Takes reader : books.readers(port)) {
+        for (Digest.Takes reader : mergedDigests.readers(port)) {
             Digest.Stream stream = reader.streams().get(source.stream());
             if (stream == null || stream.repeats() + stream.overtaken() == 0) {
                 continue;
             }
-            String where = books.place(port) + ", client " + reader.client() + ", from seq " + stream.oddSeq();
+            String where = mergedDigests.place(port) + ", client " + reader.client() + ", from seq " + stream.oddSeq();
             if (arrival.keepsOrder()) {
                 report.add(
                         REORDERED,
                         stream.overtaken(),
                         "%s: items of %s came out of order",
                         where,
-                        books.writer(source));
+                        mergedDigests.writer(source));
             }
             if (arrival.most() == 1 && !arrival.altered() && !faulted.get(port) && stream.repeats() > 0) {
                 faulted.set(port);
-                report.add(DOUBLED, stream.repeats(), "%s: an item of %s came twice", where, books.writer(source));
+                report.add(
+                        DOUBLED, stream.repeats(), "%s: an item of %s came twice", where, mergedDigests.writer(source));
             }
         }
     }

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** What lies upstream of each node: what can arrive there besides the items of this run. */
-final class Catchment {
+final class UpstreamSources {
     /** Nothing bounds the number. */
     static final long ENDLESS = 1L << 40;
 
@@ -21,7 +21,7 @@ final class Catchment {
     private final Map<BitSet, BitSet> upstreams = new HashMap<>();
     private final Map<String, Integer> nodesByName = new HashMap<>();
 
-    Catchment(Wiring wiring) {
+    UpstreamSources(Wiring wiring) {
         this.wiring = wiring;
         for (int node = 0; node < wiring.nodeCount(); node++) {
             nodesByName.put(wiring.connector().nodes().get(node), node);

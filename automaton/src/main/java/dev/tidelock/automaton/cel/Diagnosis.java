@@ -1,9 +1,10 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import com.google.common.collect.Iterables;
 import dev.cel.common.Operator;
 import dev.cel.common.ast.CelExpr;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +37,8 @@ public final class Diagnosis {
     static final String INDEX = Operator.INDEX.getFunction();
 
     /**
+     * What an evaluation failed on.
+     *
      * @param fields all that the operands at fault are made from
      * @param missedLookUp whether a key was sought in vain, which a good key may be in a good table
      */

@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import dev.cel.common.ast.CelExpr;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;

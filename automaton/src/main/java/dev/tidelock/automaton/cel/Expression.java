@@ -1,6 +1,5 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
@@ -9,6 +8,7 @@ import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelKind;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -113,8 +113,7 @@ public final class Expression {
     }
 
     /** Null unless it checks for a join, which has room for some items and not for others. */
-    public @Nullable
-    Keys joinKeys() {
+    public @Nullable Keys joinKeys() {
         return check != null && check.selective ? check.keys : null;
     }
 

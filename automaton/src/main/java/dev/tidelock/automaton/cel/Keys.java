@@ -1,11 +1,11 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.primitives.UnsignedLong;
 import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import com.google.common.collect.Iterables;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
@@ -8,6 +7,7 @@ import dev.cel.common.values.CelByteString;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
+import dev.tidelock.automaton.Effort;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Colouring;
-import dev.tidelock.automaton.search.Circuit;
-import dev.tidelock.automaton.search.View;
-import dev.tidelock.automaton.search.RuleTable;
 import com.google.common.primitives.Ints;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Colouring;
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.RuleTable;
+import dev.tidelock.automaton.search.View;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Colouring;
-import dev.tidelock.automaton.search.Circuit;
-import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.search.View;
 import dev.cel.common.ast.CelExpr;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Colouring;
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.View;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;

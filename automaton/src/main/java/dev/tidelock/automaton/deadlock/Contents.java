@@ -1,8 +1,8 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Colouring;
 import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Colouring;
+import dev.tidelock.automaton.search.Kind;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
 import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Kind;
 import dev.tidelock.automaton.search.View;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;

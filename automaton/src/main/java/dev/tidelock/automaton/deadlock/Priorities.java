@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Circuit;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

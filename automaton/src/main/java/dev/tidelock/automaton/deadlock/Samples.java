@@ -1,15 +1,15 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Circuit;
-import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.search.RuleTable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Kind;
+import dev.tidelock.automaton.search.RuleTable;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;

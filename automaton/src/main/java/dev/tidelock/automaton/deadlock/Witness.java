@@ -1,8 +1,8 @@
 package dev.tidelock.automaton.deadlock;
 
-import dev.tidelock.automaton.search.Kind;
-import dev.tidelock.automaton.search.Colouring;
 import dev.tidelock.automaton.search.Circuit;
+import dev.tidelock.automaton.search.Colouring;
+import dev.tidelock.automaton.search.Kind;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;

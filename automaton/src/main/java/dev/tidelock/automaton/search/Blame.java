@@ -1,11 +1,11 @@
 package dev.tidelock.automaton.search;
 
 import com.google.common.primitives.Ints;
+import dev.tidelock.automaton.cel.Diagnosis;
 import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
 import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.cel.Reads;
-import dev.tidelock.automaton.cel.Diagnosis;
 import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Reads;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;

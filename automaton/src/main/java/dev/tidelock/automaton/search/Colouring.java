@@ -65,8 +65,7 @@ public final class Colouring {
     /** The content after the step, for the cells of the rules that fire. */
     public final @Nullable Value[] nextCell;
 
-    public @Nullable
-    Failure failure;
+    public @Nullable Failure failure;
 
     /** Whether a rule fires that an unknown value might disable. */
     public boolean guessed;

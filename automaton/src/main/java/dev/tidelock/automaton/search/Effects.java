@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Effort;
 import com.google.common.collect.Sets;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.BitSet;

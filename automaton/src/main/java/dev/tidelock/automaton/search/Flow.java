@@ -1,16 +1,16 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
-import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.cel.Keys;
-import dev.tidelock.automaton.Effort;
-import dev.tidelock.automaton.cel.ExpressionException;
 import static dev.tidelock.automaton.search.Colouring.IDLE;
 import static dev.tidelock.automaton.search.Colouring.LOSE;
 import static dev.tidelock.automaton.search.Colouring.PASS;
 import static dev.tidelock.automaton.search.Colouring.PENDING;
 
 import com.google.common.collect.Sets;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Term;

@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Effort;
 import static dev.tidelock.automaton.search.Colouring.LOSE;
 import static dev.tidelock.automaton.search.Colouring.PASS;
 import static dev.tidelock.automaton.search.Colouring.PENDING;
 
+import dev.tidelock.automaton.Effort;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

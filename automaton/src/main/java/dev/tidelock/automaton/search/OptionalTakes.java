@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.ExpressionException;
 import static dev.tidelock.automaton.search.Colouring.IDLE;
 
 import com.google.common.collect.Sets;
+import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Effort;
 import com.google.common.primitives.Ints;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.LinkedHashSet;

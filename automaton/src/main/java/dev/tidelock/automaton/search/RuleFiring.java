@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
-import dev.tidelock.automaton.cel.Items;
 import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Items;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;

@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Judge.Leniency;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

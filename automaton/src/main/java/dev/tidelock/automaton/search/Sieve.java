@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Items;
-import dev.tidelock.automaton.cel.FieldClasses;
-import dev.tidelock.automaton.Effort;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.FieldClasses;
+import dev.tidelock.automaton.cel.Items;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.HashMap;

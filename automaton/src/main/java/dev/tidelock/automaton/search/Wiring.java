@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.search;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.automaton.cel.InletCheck;
-import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;

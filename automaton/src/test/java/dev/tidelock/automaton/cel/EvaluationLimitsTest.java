@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Patience;
-import dev.tidelock.automaton.Effort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;

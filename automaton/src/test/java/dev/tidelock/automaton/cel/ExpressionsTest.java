@@ -1,10 +1,10 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Value;
 import java.util.Collections;
 import java.util.HashSet;

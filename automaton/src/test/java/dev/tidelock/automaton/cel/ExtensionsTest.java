@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.cel;
 
-import dev.tidelock.automaton.Effort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.stream.Stream;

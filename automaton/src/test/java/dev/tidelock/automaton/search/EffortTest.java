@@ -1,8 +1,8 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Effort;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.automaton.Effort;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.Patience;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Primitive;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Expression;
-import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
+import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Value;
 import java.lang.management.ManagementFactory;
 import java.util.List;

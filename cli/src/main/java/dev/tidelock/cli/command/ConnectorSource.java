@@ -1,8 +1,8 @@
 package dev.tidelock.cli.command;
 
 import com.google.common.io.MoreFiles;
-import dev.tidelock.compiler.place.PlacementFile;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.place.PlacementFile;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;

@@ -1,8 +1,8 @@
 package dev.tidelock.cli.command;
 
 import com.google.common.io.MoreFiles;
-import dev.tidelock.compiler.draw.Drawing;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.draw.Drawing;
 import dev.tidelock.model.Connector;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -56,7 +56,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's requests at this server. Changes go to the catalog's leader; questions go to the shards. */
-public final class AdminDesk implements ClusterAdmin {
+public final class AdminDispatcher implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONFIRM_PATIENCE = Duration.ofSeconds(1);
@@ -85,7 +85,7 @@ public final class AdminDesk implements ClusterAdmin {
     /** Null for a caller in this process, whose changes are meant for their subjects as they are. */
     private final @Nullable AdminCall call;
 
-    public AdminDesk(
+    public AdminDispatcher(
             String self,
             CatalogView view,
             Follower follower,
@@ -109,7 +109,7 @@ public final class AdminDesk implements ClusterAdmin {
         call = null;
     }
 
-    private AdminDesk(AdminDesk desk, AdminCall only) {
+    private AdminDispatcher(AdminDispatcher desk, AdminCall only) {
         self = desk.self;
         view = desk.view;
         follower = desk.follower;
@@ -126,7 +126,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public ClusterAdmin during(AdminCall only) {
-        return new AdminDesk(this, only);
+        return new AdminDispatcher(this, only);
     }
 
     public void serve(Copies copies) {
@@ -277,7 +277,7 @@ public final class AdminDesk implements ClusterAdmin {
 
     @Override
     public BackupAdmin backups() {
-        return new BackupDesk(this, calls, leaderCalls, transfers);
+        return new BackupDispatcher(this, calls, leaderCalls, transfers);
     }
 
     @Override

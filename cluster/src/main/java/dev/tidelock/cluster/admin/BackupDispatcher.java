@@ -17,7 +17,8 @@ import java.time.Duration;
 import java.util.Base64;
 
 /** Passes the calls of a backup or a restore to the servers that they concern. It keeps nothing, so each may come to any server. */
-record BackupDesk(AdminDesk desk, Calls calls, LeaderCalls leaders, ChunkTransfers transfers) implements BackupAdmin {
+record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, ChunkTransfers transfers)
+        implements BackupAdmin {
     private static final Duration PIECE_PATIENCE = Duration.ofSeconds(15);
     private static final Duration STAGE_PATIENCE = Duration.ofMinutes(3);
 

@@ -13,7 +13,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -114,7 +114,8 @@ final class Census {
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
         int unmade = Math.max(
-                new Staffing(catalog).waiting().size(), catalog.dataShards().isEmpty() ? 1 : 0);
+                new ShardAssignment(catalog).waiting().size(),
+                catalog.dataShards().isEmpty() ? 1 : 0);
         long waiting = shards.values().stream()
                 .filter(shard -> shard.waitingFor() != null)
                 .count();

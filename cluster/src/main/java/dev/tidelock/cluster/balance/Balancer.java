@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns measurements into decisions. It keeps what makes a {@link Picture} steady, and asks the {@link Planner}. It has
+ * Turns measurements into decisions. It keeps what makes a {@link LoadSnapshot} steady, and asks the {@link Planner}. It has
  * no thread or clock: times are seconds on its caller's. Any thread may call it.
  */
 public final class Balancer {
@@ -60,15 +60,15 @@ public final class Balancer {
     private final Demands demands = new Demands();
     private final Corrections corrections = new Corrections();
     private final Speeds speeds = new Speeds();
-    private final Rests<PartName> partRests = new Rests<>(8);
+    private final Cooldowns<PartName> partRests = new Cooldowns<>(8);
     private final Nearness nearness = new Nearness();
-    private final Rests<Integer> shardRests = new Rests<>(20);
-    private final Rests<Integer> shunnings = new Rests<>(5);
+    private final Cooldowns<Integer> shardRests = new Cooldowns<>(20);
+    private final Cooldowns<Integer> shunnings = new Cooldowns<>(5);
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Double> disturbedUntil = new HashMap<>();
     private final List<Entry> underWay = new ArrayList<>();
     private final Deque<Entry> recent = new ArrayDeque<>();
-    private @Nullable Picture picture;
+    private @Nullable LoadSnapshot loadSnapshot;
     private double reviewed = Double.NaN;
     private double amissSince = Double.POSITIVE_INFINITY;
     private double lastAmiss = Double.NEGATIVE_INFINITY;
@@ -77,14 +77,14 @@ public final class Balancer {
     /** Takes in the servers' measurements, and returns what to do. Each decision must be {@linkplain #ended ended}. */
     public synchronized List<Decision> review(Catalog catalog, Map<String, ServerLoad> loads, double now) {
         note(catalog, loads, now);
-        Picture seen = draw(catalog, now);
-        picture = seen;
+        LoadSnapshot seen = draw(catalog, now);
+        loadSnapshot = seen;
         List<Decision> decisions = catalog.balancing() ? decide(seen, now) : List.of();
         decisions.forEach(decision -> begin(decision, seen, now));
         return decisions;
     }
 
-    private List<Decision> decide(Picture seen, double now) {
+    private List<Decision> decide(LoadSnapshot seen, double now) {
         if (now - lastUpheaval > SETTLING_SECONDS) {
             boolean calm = now - lastAmiss > SETTLING_SECONDS;
             List<Decision> needed = Planner.plan(seen, calm ? Tolerance.CALM : Tolerance.WIDE);
@@ -122,8 +122,8 @@ public final class Balancer {
     public synchronized Ranking.Opinion opinion(double now) {
         Map<String, Double> loads = new HashMap<>();
         Map<String, Double> machineSpeeds = new HashMap<>();
-        if (picture != null) {
-            for (Scales.Machine machine : new Scales(picture).machines()) {
+        if (loadSnapshot != null) {
+            for (MachineLoads.Machine machine : new MachineLoads(loadSnapshot).machines()) {
                 loads.put(machine.name, Math.max(0, machine.cores));
                 machineSpeeds.put(machine.name, speeds.of(machine.name));
             }
@@ -143,7 +143,7 @@ public final class Balancer {
                         .toList());
     }
 
-    private void begin(Decision decision, Picture seen, double now) {
+    private void begin(Decision decision, LoadSnapshot seen, double now) {
         Entry entry = new Entry(decision, now);
         underWay.add(entry);
         recent.addFirst(entry);
@@ -173,15 +173,15 @@ public final class Balancer {
         });
         speeds.note(machines, seconds);
         // While parts move, the picture and the measurements are of different moments.
-        if (picture != null && underWay.isEmpty() && disturbedUntil.isEmpty()) {
-            correct(picture, machines, seconds);
+        if (loadSnapshot != null && underWay.isEmpty() && disturbedUntil.isEmpty()) {
+            correct(loadSnapshot, machines, seconds);
         }
         demands.note(catalog, loads.values(), disturbedUntil.keySet(), seconds);
     }
 
-    private void correct(Picture last, Map<String, List<Usage>> machines, double seconds) {
+    private void correct(LoadSnapshot last, Map<String, List<Usage>> machines, double seconds) {
         Map<String, Double> reckoned = new HashMap<>();
-        new Scales(last)
+        new MachineLoads(last)
                 .machines()
                 .forEach(machine -> reckoned.put(
                         machine.name, machine.cores - last.corrections().getOrDefault(machine.name, 0.0)));
@@ -195,7 +195,7 @@ public final class Balancer {
                 seconds);
     }
 
-    private Picture draw(Catalog catalog, double now) {
+    private LoadSnapshot draw(Catalog catalog, double now) {
         Map<Integer, String> leaders = new HashMap<>();
         Map<String, Double> capacities = new HashMap<>();
         // Oldest first, so that the latest claim to a shard stands.
@@ -217,7 +217,7 @@ public final class Balancer {
                 .collect(Collectors.groupingBy(Server::machine, Collectors.summingDouble(Server::cores)));
         capacities.replaceAll(
                 (machine, cores) -> Math.min(cores, shares.getOrDefault(machine, cores)) * speeds.of(machine));
-        return new Picture(
+        return new LoadSnapshot(
                 catalog,
                 capacities,
                 corrections.all(),

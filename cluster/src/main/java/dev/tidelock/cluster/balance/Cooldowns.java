@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Leaves a thing alone after it was changed, and twice as long each time that it is changed again soon. */
-final class Rests<K> {
+final class Cooldowns<K> {
     private static final double LONGEST_SECONDS = 600;
 
     /** A change within this many rests of the last one counts as soon. */
@@ -17,7 +17,7 @@ final class Rests<K> {
     private final double firstSeconds;
     private final Map<K, Rest> rests = new HashMap<>();
 
-    Rests(double firstSeconds) {
+    Cooldowns(double firstSeconds) {
         this.firstSeconds = firstSeconds;
     }
 

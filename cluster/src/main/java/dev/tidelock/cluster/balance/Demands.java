@@ -1,6 +1,6 @@
 package dev.tidelock.cluster.balance;
 
-import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;

@@ -2,7 +2,7 @@ package dev.tidelock.cluster.balance;
 
 import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
-import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import dev.tidelock.cluster.load.Traffic;
 import java.util.Map;
 
@@ -23,28 +23,29 @@ final class EngineLimit {
     private EngineLimit() {}
 
     /** The picture with only the engines' work in it if they are the limit, or else as it is. */
-    static Picture applyTo(Picture picture) {
-        Map<String, Double> capacities = picture.capacities();
-        double firing =
-                picture.demands().values().stream().mapToDouble(Demand::engine).sum();
+    static LoadSnapshot applyTo(LoadSnapshot loadSnapshot) {
+        Map<String, Double> capacities = loadSnapshot.capacities();
+        double firing = loadSnapshot.demands().values().stream()
+                .mapToDouble(Demand::engine)
+                .sum();
         if (capacities.isEmpty()
-                || firing < BUSY_CORES * picture.leaders().size()
+                || firing < BUSY_CORES * loadSnapshot.leaders().size()
                 || Quantiles.median().compute(capacities.values()) <= ROOMY_CORES) {
-            return picture;
+            return loadSnapshot;
         }
-        return new Picture(
-                picture.catalog(),
+        return new LoadSnapshot(
+                loadSnapshot.catalog(),
                 capacities,
                 Map.of(),
-                picture.present(),
-                picture.leaders(),
-                Map.copyOf(Maps.transformValues(picture.demands(), EngineLimit::engineAlone)),
-                picture.underWay(),
-                picture.disturbed(),
-                picture.restingParts(),
-                picture.broughtNear(),
-                picture.restingShards(),
-                picture.shunned());
+                loadSnapshot.present(),
+                loadSnapshot.leaders(),
+                Map.copyOf(Maps.transformValues(loadSnapshot.demands(), EngineLimit::engineAlone)),
+                loadSnapshot.underWay(),
+                loadSnapshot.disturbed(),
+                loadSnapshot.restingParts(),
+                loadSnapshot.broughtNear(),
+                loadSnapshot.restingShards(),
+                loadSnapshot.shunned());
     }
 
     /** It keeps enough uses to count as busy. */

@@ -1,8 +1,8 @@
 package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.balance.Scales.Group;
-import dev.tidelock.cluster.balance.Scales.Piece;
+import dev.tidelock.cluster.balance.MachineLoads.Group;
+import dev.tidelock.cluster.balance.MachineLoads.Piece;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Layout;
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param broughtNear parts that have had their chance to move towards their clients
  * @param shunned shards to which a move has just failed
  */
-record Picture(
+record LoadSnapshot(
         Catalog catalog,
         Map<String, Double> capacities,
         Map<String, Double> corrections,

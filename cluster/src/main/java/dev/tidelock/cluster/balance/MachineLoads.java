@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
@@ -22,7 +22,7 @@ import java.util.Set;
  * work over its capacity. The <i>stress</i> is the sum of all strains to the fourth power, so it is least when they are
  * even, and the busiest machines count most.
  */
-final class Scales {
+final class MachineLoads {
     static final class Machine {
         final String name;
         final double capacity;
@@ -95,21 +95,21 @@ final class Scales {
         }
     }
 
-    private final Picture picture;
+    private final LoadSnapshot loadSnapshot;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Integer, Group> groups = new LinkedHashMap<>();
     private double stress;
 
-    Scales(Picture picture) {
-        this.picture = picture;
-        Catalog catalog = picture.catalog();
+    MachineLoads(LoadSnapshot loadSnapshot) {
+        this.loadSnapshot = loadSnapshot;
+        Catalog catalog = loadSnapshot.catalog();
         catalog.dataShards().forEach(this::addGroup);
         catalog.deployments().stream()
                 .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
-        machines().forEach(machine -> charge(machine, picture.corrections().getOrDefault(machine.name, 0.0)));
-        picture.underWay().forEach(this::apply);
+        machines().forEach(machine -> charge(machine, loadSnapshot.corrections().getOrDefault(machine.name, 0.0)));
+        loadSnapshot.underWay().forEach(this::apply);
     }
 
     /**
@@ -157,17 +157,17 @@ final class Scales {
     }
 
     Machine machineOf(String id) {
-        Server server = picture.catalog().server(id);
+        Server server = loadSnapshot.catalog().server(id);
         return machines.computeIfAbsent(
                 server == null ? id : server.machine(),
-                name -> new Machine(name, picture.capacities().getOrDefault(name, 1.0)));
+                name -> new Machine(name, loadSnapshot.capacities().getOrDefault(name, 1.0)));
     }
 
     boolean isWorking(String server) {
-        Enrolment enrolment = picture.catalog().servers().get(server);
+        Enrolment enrolment = loadSnapshot.catalog().servers().get(server);
         return enrolment != null
                 && enrolment.state() == Enrolment.State.ACTIVE
-                && picture.present().contains(server);
+                && loadSnapshot.present().contains(server);
     }
 
     void move(Piece piece, Group to) {
@@ -210,7 +210,7 @@ final class Scales {
     }
 
     private void addGroup(Shard shard) {
-        String known = picture.leaders().get(shard.id());
+        String known = loadSnapshot.leaders().get(shard.id());
         String leader = known != null && shard.intended().contains(known) ? known : shard.preferred();
         Group group = new Group(shard, leader, machineOf(leader));
         seat(group, leader);
@@ -237,7 +237,8 @@ final class Scales {
         for (Layout.PartPlace place : layout.parts()) {
             Group group = groups.get(place.shard());
             if (group != null) {
-                Demand demand = picture.demands().getOrDefault(new PartName(layout.id(), place.origin()), Demand.NONE);
+                Demand demand =
+                        loadSnapshot.demands().getOrDefault(new PartName(layout.id(), place.origin()), Demand.NONE);
                 Piece piece = new Piece(deployment, place, demand, group);
                 byShard.put(place.shard(), piece);
                 group.pieces.add(piece);

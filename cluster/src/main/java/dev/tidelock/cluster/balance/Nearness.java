@@ -1,6 +1,6 @@
 package dev.tidelock.cluster.balance;
 
-import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,7 +13,7 @@ final class Nearness {
     private record Found(String site, double at) {}
 
     private final Map<PartName, Found> found = new HashMap<>();
-    private final Rests<PartName> rests = new Rests<>(600);
+    private final Cooldowns<PartName> rests = new Cooldowns<>(600);
 
     /** The parts that have had their chance. */
     Set<PartName> settled(Map<PartName, Demand> demands, double now) {

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.balance;
 
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.balance.Scales.Group;
-import dev.tidelock.cluster.balance.Scales.Machine;
-import dev.tidelock.cluster.balance.Scales.Piece;
+import dev.tidelock.cluster.balance.MachineLoads.Group;
+import dev.tidelock.cluster.balance.MachineLoads.Machine;
+import dev.tidelock.cluster.balance.MachineLoads.Piece;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Shard;
@@ -79,9 +79,9 @@ final class Planner {
         }
     }
 
-    private final Picture picture;
+    private final LoadSnapshot loadSnapshot;
     private final Tolerance tolerance;
-    private final Scales scales;
+    private final MachineLoads machineLoads;
     private final double mean;
     /** The strain to aim for. */
     private final double level;
@@ -94,26 +94,26 @@ final class Planner {
     private final Map<Integer, Integer> movesByShard = new HashMap<>();
     private @Nullable List<Group> cheapest;
 
-    private Planner(Picture picture, Tolerance tolerance) {
-        this.picture = picture;
+    private Planner(LoadSnapshot loadSnapshot, Tolerance tolerance) {
+        this.loadSnapshot = loadSnapshot;
         this.tolerance = tolerance;
-        scales = new Scales(picture);
-        scales.openHomes();
-        mean = scales.meanStrain();
-        double largestPart = scales.groups().stream()
+        machineLoads = new MachineLoads(loadSnapshot);
+        machineLoads.openHomes();
+        mean = machineLoads.meanStrain();
+        double largestPart = machineLoads.groups().stream()
                 .flatMap(group -> group.pieces.stream())
                 .mapToDouble(piece -> piece.leading)
                 .max()
                 .orElse(0);
-        level = Math.max(EASY, Math.max(mean, BESIDE_LARGEST * largestPart / scales.largestCapacity()));
-        attainable = Math.max(level, largestPart / scales.largestCapacity());
-        takenConnectors = new HashSet<>(picture.disturbed());
-        picture.underWay().forEach(this::reserve);
+        level = Math.max(EASY, Math.max(mean, BESIDE_LARGEST * largestPart / machineLoads.largestCapacity()));
+        attainable = Math.max(level, largestPart / machineLoads.largestCapacity());
+        takenConnectors = new HashSet<>(loadSnapshot.disturbed());
+        loadSnapshot.underWay().forEach(this::reserve);
     }
 
     /** Changes that may all be made at once. */
-    static List<Decision> plan(Picture picture, Tolerance tolerance) {
-        Planner planner = new Planner(EngineLimit.applyTo(picture), tolerance);
+    static List<Decision> plan(LoadSnapshot loadSnapshot, Tolerance tolerance) {
+        Planner planner = new Planner(EngineLimit.applyTo(loadSnapshot), tolerance);
         planner.returnLeads();
         planner.relieveMachines();
         planner.tidy();
@@ -121,23 +121,25 @@ final class Planner {
     }
 
     private void returnLeads() {
-        for (Group group : scales.groups()) {
+        for (Group group : machineLoads.groups()) {
             String home = group.shard.intended().getFirst();
-            if (group.shard.lentTo() == null || changingLeader.contains(group.shard.id()) || !scales.isWorking(home)) {
+            if (group.shard.lentTo() == null
+                    || changingLeader.contains(group.shard.id())
+                    || !machineLoads.isWorking(home)) {
                 continue;
             }
-            if (!Leads.allowed(picture.catalog(), group, group.shard.preferred())) {
+            if (!Leads.allowed(loadSnapshot.catalog(), group, group.shard.preferred())) {
                 lead(group, home, "placement rules need it there");
             } else if (mayChangeLeader(group)
-                    && Leads.allowed(picture.catalog(), group, home)
-                    && withLeader(group, home, scales.machineOf(home)::strain) <= limit(Tolerance.NARROW)) {
+                    && Leads.allowed(loadSnapshot.catalog(), group, home)
+                    && withLeader(group, home, machineLoads.machineOf(home)::strain) <= limit(Tolerance.NARROW)) {
                 lead(group, home, home + " has room for it again");
             }
         }
     }
 
     private void relieveMachines() {
-        Set<Machine> open = new LinkedHashSet<>(scales.machines());
+        Set<Machine> open = new LinkedHashSet<>(machineLoads.machines());
         open.removeIf(machine -> !machine.working);
         while (hasRoom()) {
             Machine busiest = open.stream()
@@ -201,11 +203,12 @@ final class Planner {
                     ? limit(Tolerance.WIDE)
                     : Double.MAX_VALUE;
             for (String server : group.shard.copies()) {
-                if (server.equals(group.leader) || !Leads.allowed(picture.catalog(), group, server)) {
+                if (server.equals(group.leader) || !Leads.allowed(loadSnapshot.catalog(), group, server)) {
                     continue;
                 }
-                double relief = (scales.stress() - withLeader(group, server, scales::stress)) / machine.price();
-                double strain = withLeader(group, server, scales.machineOf(server)::strain);
+                double relief =
+                        (machineLoads.stress() - withLeader(group, server, machineLoads::stress)) / machine.price();
+                double strain = withLeader(group, server, machineLoads.machineOf(server)::strain);
                 if (relief > Math.max(most, toll(machine) * group.leading)
                         && strain <= Math.min(LEAD_MARGIN * machine.strain(), bearable)) {
                     chosen = group;
@@ -226,7 +229,7 @@ final class Planner {
         double strain = machine.strain();
         Option best = null;
         for (Group to : targets(piece)) {
-            double relief = (scales.stress() - withMove(piece, to, scales::stress)) / machine.price();
+            double relief = (machineLoads.stress() - withMove(piece, to, machineLoads::stress)) / machine.price();
             String clients = piece.demand.clientSite();
             if (site(piece.group).equals(clients) && !site(to).equals(clients)) {
                 relief *= AWAY_FROM_CLIENTS;
@@ -241,7 +244,7 @@ final class Planner {
 
     /** Moves that even out nothing, and so must leave every machine at ease. */
     private void tidy() {
-        for (Group group : scales.groups()) {
+        for (Group group : machineLoads.groups()) {
             for (Piece piece : movable(group)) {
                 if (!hasRoom() || !isFree(piece) || !Costs.talks(piece.uses())) {
                     continue;
@@ -252,7 +255,7 @@ final class Planner {
                 } else if (clients != null
                         && !clients.equals(site(group))
                         && NEARNESS * piece.leading > Costs.copying(piece.demand.backlogBytes())
-                        && !picture.broughtNear().contains(piece.name())) {
+                        && !loadSnapshot.broughtNear().contains(piece.name())) {
                     List<Group> near = targets(piece).stream()
                             .filter(to -> clients.equals(site(to)) && hasRoomFor(piece, to))
                             .toList();
@@ -265,7 +268,7 @@ final class Planner {
     private boolean hasRoomFor(Piece piece, Group to) {
         double allowed = Math.max(limit(Tolerance.NARROW), piece.group.head.strain());
         return withMove(piece, to, to.head::strain) <= allowed
-                && withMove(piece, to, scales::stress) - scales.stress()
+                && withMove(piece, to, machineLoads::stress) - machineLoads.stress()
                         <= Tolerance.NARROW.leastRelief() * Math.pow(allowed, 4) + worthOfNearness(piece, to);
     }
 
@@ -276,7 +279,7 @@ final class Planner {
 
     private void moveToBest(Piece piece, List<Group> targets, String reason) {
         targets.stream()
-                .min(Comparator.comparingDouble(to -> withMove(piece, to, scales::stress)))
+                .min(Comparator.comparingDouble(to -> withMove(piece, to, machineLoads::stress)))
                 .ifPresent(to -> move(piece, to, reason));
     }
 
@@ -291,7 +294,7 @@ final class Planner {
 
     private boolean isFree(Piece piece) {
         return !takenConnectors.contains(piece.deployment.name())
-                && !picture.restingParts().contains(piece.name())
+                && !loadSnapshot.restingParts().contains(piece.name())
                 && !Mobility.movable(piece.deployment).isEmpty()
                 && canMoveAt(piece.group);
     }
@@ -312,7 +315,7 @@ final class Planner {
                             .forEach(targets::add)));
         }
         return targets.stream()
-                .filter(to -> Mobility.allows(picture.catalog(), piece.deployment.layout(), piece.place, to.shard)
+                .filter(to -> Mobility.allows(loadSnapshot.catalog(), piece.deployment.layout(), piece.place, to.shard)
                         && (to.shard.lentTo() == null || !Leads.isTied(piece))
                         && (!Leads.isHub(piece) || to.shard.site().equals(piece.group.shard.site())))
                 .toList();
@@ -322,7 +325,7 @@ final class Planner {
         if (cheapest == null) {
             Map<List<Object>, Integer> taken = new HashMap<>();
             cheapest = new ArrayList<>();
-            List<Group> open = scales.groups().stream()
+            List<Group> open = machineLoads.groups().stream()
                     .filter(this::isOpen)
                     .sorted(Comparator.comparingDouble(Planner::price))
                     .toList();
@@ -346,26 +349,26 @@ final class Planner {
         return canMoveAt(group)
                 && isHealthy(group)
                 && !isHomeless(group.shard)
-                && !picture.shunned().contains(group.shard.id());
+                && !loadSnapshot.shunned().contains(group.shard.id());
     }
 
     private boolean canMoveAt(Group group) {
         int shard = group.shard.id();
         return !group.shard.moving()
                 && !changingLeader.contains(shard)
-                && picture.leaders().containsKey(shard)
+                && loadSnapshot.leaders().containsKey(shard)
                 && movesByShard.getOrDefault(shard, 0) < MOVES_PER_SHARD;
     }
 
     private boolean isHealthy(Group group) {
         return group.leader.equals(group.shard.preferred())
-                && group.shard.copies().stream().allMatch(scales::isWorking);
+                && group.shard.copies().stream().allMatch(machineLoads::isWorking);
     }
 
     /** Such a shard shares a machine with another, which makes the batches of both smaller. */
     private boolean isHomeless(Shard shard) {
         Enrolment home =
-                shard.home() == null ? null : picture.catalog().servers().get(shard.home());
+                shard.home() == null ? null : loadSnapshot.catalog().servers().get(shard.home());
         return home == null || home.state() == Enrolment.State.DRAINING;
     }
 
@@ -373,11 +376,11 @@ final class Planner {
         return canMoveAt(group)
                 && isHealthy(group)
                 && !movesByShard.containsKey(group.shard.id())
-                && !picture.restingShards().contains(group.shard.id());
+                && !loadSnapshot.restingShards().contains(group.shard.id());
     }
 
     private String site(Group group) {
-        Server leader = picture.catalog().server(group.leader);
+        Server leader = loadSnapshot.catalog().server(group.leader);
         return Objects.requireNonNull(leader).site();
     }
 
@@ -390,22 +393,22 @@ final class Planner {
     }
 
     private boolean hasRoom() {
-        return picture.underWay().size() + decisions.size() < CHANGES_AT_ONCE;
+        return loadSnapshot.underWay().size() + decisions.size() < CHANGES_AT_ONCE;
     }
 
     private double withMove(Piece piece, Group to, DoubleSupplier figure) {
         Group from = piece.group;
-        scales.move(piece, to);
+        machineLoads.move(piece, to);
         double result = figure.getAsDouble();
-        scales.move(piece, from);
+        machineLoads.move(piece, from);
         return result;
     }
 
     private double withLeader(Group group, String server, DoubleSupplier figure) {
         String leader = group.leader;
-        scales.lead(group, server);
+        machineLoads.lead(group, server);
         double result = figure.getAsDouble();
-        scales.lead(group, leader);
+        machineLoads.lead(group, leader);
         return result;
     }
 
@@ -413,12 +416,12 @@ final class Planner {
         Group from = piece.group;
         decide(new Decision.Move(
                 piece.deployment.name(), piece.name(), from.shard.id(), to.shard.id(), from.leader, to.leader, reason));
-        scales.settle(piece, to);
+        machineLoads.settle(piece, to);
     }
 
     private void lead(Group group, String server, String reason) {
         decide(new Decision.Lead(group.shard.id(), group.leader, server, reason));
-        scales.lead(group, server);
+        machineLoads.lead(group, server);
     }
 
     private void decide(Decision decision) {

@@ -29,7 +29,7 @@ public final class CatalogView {
     // Most followers ask for the same span, and a thousand may do so at once.
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
-    private final Sightings sightings = new Sightings();
+    private final ObservedMoves observedMoves = new ObservedMoves();
     private volatile Catalog catalog;
     private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
     private volatile boolean confirmed;
@@ -46,8 +46,8 @@ public final class CatalogView {
         return catalog;
     }
 
-    public Sightings sightings() {
-        return sightings;
+    public ObservedMoves sightings() {
+        return observedMoves;
     }
 
     public boolean known() {
@@ -176,7 +176,7 @@ public final class CatalogView {
             woken = changed;
             changed = new CompletableFuture<>();
         }
-        sightings.review(next);
+        observedMoves.review(next);
         listeners.forEach(Runnable::run);
         woken.complete(null);
     }

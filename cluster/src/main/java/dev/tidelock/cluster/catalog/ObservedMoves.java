@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * The moves that this server's own shards have taken part in, until the catalog has them. They let both ends of a move
  * send clients the right way without waiting for it. Any thread may call.
  */
-public final class Sightings {
+public final class ObservedMoves {
     private record Key(long deployment, int origin) {}
 
     /** The future completes when the part runs again, or the sighting is replaced. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Which servers are the home of a shard. More shards on a machine than its cores can run only make batches smaller and
  * keep every JVM cold, so a crowded machine keeps the rest of its servers in reserve until its shards are full.
  */
-public final class Staffing {
+public final class ShardAssignment {
     /** What one server's threads for the engine, the log, clients and peers can use together. */
     private static final double CORES_PER_SHARD = 3;
     /** In the unit of {@link Layout.PartPlace#load}. */
@@ -26,7 +26,7 @@ public final class Staffing {
     private final List<Server> waiting;
     private final Set<String> waitingIds;
 
-    public Staffing(Catalog catalog) {
+    public ShardAssignment(Catalog catalog) {
         this.catalog = catalog;
         Map<Integer, Long> loads = catalog.loads(_ -> true);
         for (Shard shard : catalog.dataShards()) {

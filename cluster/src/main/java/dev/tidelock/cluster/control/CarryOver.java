@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Decides, for each buffer and cell of a changed connector, whether its contents are kept, start afresh or forbid the change. */
-final class Fates {
+final class CarryOver {
     /** The holders whose contents, or lack of any, go to their heirs. */
     final List<Match> kept = new ArrayList<>();
 
@@ -39,16 +39,20 @@ final class Fates {
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
-    private final Pasts pasts;
+    private final ItemHistories itemHistories;
 
     /** See {@link dev.tidelock.cluster.catalog.Overrides#heirs}. */
     private final Map<String, String> chosenHeirs;
 
-    Fates(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Map<String, String> chosenHeirs) {
+    CarryOver(
+            Succession succession,
+            Function<Holder, List<Stock>> stocks,
+            Lineage past,
+            Map<String, String> chosenHeirs) {
         this.chosenHeirs = chosenHeirs;
         this.succession = succession;
         this.stocks = stocks;
-        this.pasts = new Pasts(succession, past, stocks);
+        this.itemHistories = new ItemHistories(succession, past, stocks);
         Set<String> stranded = Set.copyOf(past.stranded());
         Map<Integer, List<Match>> circuits = new TreeMap<>();
         Set<Holder> withItems = new HashSet<>();
@@ -75,12 +79,12 @@ final class Fates {
                         holder,
                         "a ring of tokens that steers " + (contents(holder) == 1 ? "it" : "them")
                                 + " would start afresh"));
-        lineage = pasts.next(
+        lineage = itemHistories.next(
                 carried.stream()
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
                 succession.stranded(withItems::contains));
-        present = pasts.present();
+        present = itemHistories.present();
     }
 
     /**
@@ -114,7 +118,7 @@ final class Fates {
         Match match = withChosenHeir(paired);
         Holder heir = match.heir();
         String holds = holds(before);
-        String objection = pasts.objection(match);
+        String objection = itemHistories.objection(match);
         Optional<String> renamed = chosenHeir(before).filter(name -> !before.isNamed(name));
         if (renamed.isPresent() && (heir == null || !heir.isNamed(renamed.get()))) {
             losses.add(holds + ", and the new connector has no " + renamed.get() + " that is free for them");

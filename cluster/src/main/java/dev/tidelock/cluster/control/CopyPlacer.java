@@ -5,7 +5,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,26 +27,26 @@ final class CopyPlacer {
     private static final int UNEVEN_BY = 3;
 
     private final Catalog catalog;
-    private final Attendance attendance;
+    private final LiveServers liveServers;
     private final List<Server> active;
     private final Map<String, Integer> held = new HashMap<>();
-    private final Staffing staffing;
+    private final ShardAssignment shardAssignment;
     private final int fewestHeld;
     private final long machines;
     private final long sites;
 
-    CopyPlacer(Catalog catalog, Attendance attendance) {
+    CopyPlacer(Catalog catalog, LiveServers liveServers) {
         this.catalog = catalog;
-        this.attendance = attendance;
+        this.liveServers = liveServers;
         active = catalog.servers().stream()
                 .filter(enrolment -> enrolment.state() == Enrolment.State.ACTIVE)
                 .map(Enrolment::server)
                 .toList();
         catalog.dataShards().forEach(shard -> count(shard.intended(), 1));
-        staffing = new Staffing(catalog);
+        shardAssignment = new ShardAssignment(catalog);
         fewestHeld = active.stream()
                 .map(Server::id)
-                .filter(id -> !staffing.inReserve(id))
+                .filter(id -> !shardAssignment.inReserve(id))
                 .mapToInt(this::held)
                 .min()
                 .orElse(0);
@@ -80,10 +80,10 @@ final class CopyPlacer {
             next = gone.stream()
                     .flatMap(server -> without(shard, server).stream())
                     .findFirst();
-        } else if (!copies.stream().allMatch(attendance::present)) {
+        } else if (!copies.stream().allMatch(liveServers::present)) {
             // With a copy missing, a move that can wait would only add risk.
             next = Optional.empty();
-        } else if (attendance.gathering() && copies.size() == Shard.COPIES) {
+        } else if (liveServers.gathering() && copies.size() == Shard.COPIES) {
             // The first servers of a site that returns would be given all its copies.
             next = Optional.empty();
         } else {
@@ -169,7 +169,7 @@ final class CopyPlacer {
             if (asWideAsPossible && fewestHeld > lighter) {
                 continue;
             }
-            Predicate<String> evensOut = id -> held(id) <= lighter && !staffing.inReserve(id);
+            Predicate<String> evensOut = id -> held(id) <= lighter && !shardAssignment.inReserve(id);
             Optional<List<String>> next = best(
                             shard, others(copies, index), server -> !asWideAsPossible || evensOut.test(server.id()))
                     .map(server -> replaced(copies, position, server.id()))
@@ -184,7 +184,7 @@ final class CopyPlacer {
 
     /** How many copies a server may hold and still take one from {@code holder}. The reserve gives up all that it can. */
     private int mostHeldByRelief(String holder) {
-        return staffing.inReserve(holder) ? Integer.MAX_VALUE : held(holder) - UNEVEN_BY;
+        return shardAssignment.inReserve(holder) ? Integer.MAX_VALUE : held(holder) - UNEVEN_BY;
     }
 
     private Optional<Server> best(Shard shard, List<String> beside, Predicate<Server> allowed) {
@@ -196,7 +196,7 @@ final class CopyPlacer {
                         .thenComparingInt(server -> shared(kept, server, Server::site))
                         .thenComparing(server -> !siteCovered && !server.site().equals(shard.site()))
                         .thenComparing(server -> !server.id().equals(shard.home()))
-                        .thenComparing(server -> shard.id() != Shard.CATALOG && staffing.inReserve(server.id()))
+                        .thenComparing(server -> shard.id() != Shard.CATALOG && shardAssignment.inReserve(server.id()))
                         .thenComparingInt(server -> held(server.id()))
                         // Scatters the shards of one machine, so that many machines take over when it fails.
                         .thenComparingInt(server -> Hashing.murmur3_32_fixed()
@@ -206,7 +206,7 @@ final class CopyPlacer {
     }
 
     private boolean fits(Server server, Shard shard) {
-        return (!shard.siteDurable() || server.site().equals(shard.site())) && attendance.canTake(server.id(), shard);
+        return (!shard.siteDurable() || server.site().equals(shard.site())) && liveServers.canTake(server.id(), shard);
     }
 
     /**

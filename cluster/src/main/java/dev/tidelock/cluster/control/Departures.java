@@ -105,7 +105,7 @@ final class Departures {
             return;
         }
         held(edit.base(), server).forEach(shard -> requireMajority(edit.base(), shard));
-        CopyPlacer placer = new CopyPlacer(edit.base(), Attendance.EVERYONE);
+        CopyPlacer placer = new CopyPlacer(edit.base(), LiveServers.EVERYONE);
         Set<String> others = edit.base().members().stream()
                 .filter(Departures::leaving)
                 .map(other -> other.server().id())

@@ -58,8 +58,8 @@ public final class Follower {
     private final Copies copies;
     private final Founding founding;
     private final Contact contact;
-    private final SharedLook refreshes;
-    private final SharedLook confirmations;
+    private final SharedCatalogRead refreshes;
+    private final SharedCatalogRead confirmations;
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
     /** Whether this server started with an empty folder, and has not been let in since. */
@@ -73,8 +73,8 @@ public final class Follower {
         this.leaders = leaders;
         this.copies = copies;
         contact = new Contact(calls, view, leaders);
-        refreshes = new SharedLook(calls, REFRESH_PATIENCE, this::fetchLatest);
-        confirmations = new SharedLook(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
+        refreshes = new SharedCatalogRead(calls, REFRESH_PATIENCE, this::fetchLatest);
+        confirmations = new SharedCatalogRead(calls, FETCH_TIMEOUT.multipliedBy(2), this::fetchConfirmed);
         founding = new Founding(config, transport, calls, view, leaders, this::heartbeat);
     }
 

@@ -2,7 +2,7 @@ package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.rpc.Calls;
-import dev.tidelock.cluster.shard.Steward;
+import dev.tidelock.cluster.shard.Reconciler;
 import dev.tidelock.net.Greeting;
 import dev.tidelock.net.Transport;
 import java.util.Collections;
@@ -24,14 +24,14 @@ public final class ForeignFolder {
     private final Transport transport;
     private final CatalogView view;
     private final Quarantine quarantine;
-    private final Steward steward;
+    private final Reconciler reconciler;
     private final AtomicBoolean checking = new AtomicBoolean();
 
-    public ForeignFolder(Transport transport, CatalogView view, Quarantine quarantine, Steward steward) {
+    public ForeignFolder(Transport transport, CatalogView view, Quarantine quarantine, Reconciler reconciler) {
         this.transport = transport;
         this.view = view;
         this.quarantine = quarantine;
-        this.steward = steward;
+        this.reconciler = reconciler;
     }
 
     public void watch(Calls calls) {
@@ -61,7 +61,7 @@ public final class ForeignFolder {
                     "The data folder is from cluster {}, and this server is in {}. It goes on without that data",
                     stored,
                     other);
-            steward.leaveCluster();
+            reconciler.leaveCluster();
             transport.setClusterId(other);
             quarantine.discard();
         }

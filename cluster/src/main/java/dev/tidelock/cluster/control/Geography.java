@@ -46,12 +46,12 @@ final class Geography {
 
     private final Supplier<Map<String, Map<String, Long>>> roundTripNanos;
 
-    Geography(Calls calls, Supplier<Catalog> catalog, Attendance attendance) {
+    Geography(Calls calls, Supplier<Catalog> catalog, LiveServers liveServers) {
         Map<String, Map<String, Long>> quickest = new HashMap<>();
         roundTripNanos = Suppliers.memoizeWithExpiration(
                 () -> {
                     // A busy moment must not make two sites seem farther apart.
-                    survey(calls, oneAtEachSite(catalog.get(), attendance))
+                    survey(calls, oneAtEachSite(catalog.get(), liveServers))
                             .forEach((site, latest) -> quickest.merge(site, latest, Geography::quicker));
                     LOG.debug("Round trips between the sites, in nanoseconds: {}", quickest);
                     return Map.copyOf(quickest);
@@ -85,10 +85,10 @@ final class Geography {
                 .collect(Collectors.toSet());
     }
 
-    private static Collection<Server> oneAtEachSite(Catalog catalog, Attendance attendance) {
+    private static Collection<Server> oneAtEachSite(Catalog catalog, LiveServers liveServers) {
         return catalog.servers().stream()
                 .map(Enrolment::server)
-                .filter(server -> attendance.present(server.id()))
+                .filter(server -> liveServers.present(server.id()))
                 .collect(Collectors.toMap(Server::site, server -> server, (_, later) -> later))
                 .values();
     }

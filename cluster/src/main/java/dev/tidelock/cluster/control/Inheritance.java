@@ -303,19 +303,19 @@ public final class Inheritance {
                             ? Lists.transform(holder(succession, name).slots(), Slot::name)
                             : List.of(name));
         }
-        Fates fates = new Fates(succession, this::stocks, past, overrides.heirs());
-        losses.addAll(fates.losses);
-        destinations.addAll(fates.destinations);
-        restarts.addAll(fates.restarts);
-        lineage = fates.lineage;
-        present = fates.present.with(0, past.renames());
-        fates.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
+        CarryOver carryOver = new CarryOver(succession, this::stocks, past, overrides.heirs());
+        losses.addAll(carryOver.losses);
+        destinations.addAll(carryOver.destinations);
+        restarts.addAll(carryOver.restarts);
+        lineage = carryOver.lineage;
+        present = carryOver.present.with(0, past.renames());
+        carryOver.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         if (Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values().stream()
                 .anyMatch(letters -> total(letters) > 0)) {
-            noteRenames(Iterables.concat(succession.matches(), fates.kept), layout.id(), past);
+            noteRenames(Iterables.concat(succession.matches(), carryOver.kept), layout.id(), past);
         }
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Follows held items through a series of changes. A {@link Succession} takes it that they were put to the running
  * connector, and so would let two changes do what it refuses to one.
  */
-final class Pasts {
+final class ItemHistories {
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
@@ -32,7 +32,7 @@ final class Pasts {
     private final Set<Holder> wentElsewhere;
     private final Set<Holder> feedingFormerReaders;
 
-    Pasts(Succession succession, Lineage lineage, Function<Holder, List<Stock>> stocks) {
+    ItemHistories(Succession succession, Lineage lineage, Function<Holder, List<Stock>> stocks) {
         this.succession = succession;
         this.stocks = stocks;
         this.lineage = lineage;

@@ -3,9 +3,9 @@ package dev.tidelock.cluster.control;
 import dev.tidelock.cluster.catalog.Shard;
 
 /** Which servers are there just now. */
-interface Attendance {
+interface LiveServers {
     /** For planning as if every server were there. */
-    Attendance EVERYONE = new Attendance() {
+    LiveServers EVERYONE = new LiveServers() {
         @Override
         public boolean present(String server) {
             return true;

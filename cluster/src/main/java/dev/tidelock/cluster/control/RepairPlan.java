@@ -4,7 +4,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,9 +24,9 @@ final class RepairPlan {
     private RepairPlan() {}
 
     /** The ids that no shard has, rising. A recovered catalog may have forgotten a shard whose files are still there. */
-    static PrimitiveIterator.OfInt freeIds(Catalog catalog, Attendance attendance) {
+    static PrimitiveIterator.OfInt freeIds(Catalog catalog, LiveServers liveServers) {
         return IntStream.iterate(Shard.CATALOG + 1, id -> id + 1)
-                .filter(id -> catalog.shards().get(id) == null && !attendance.isStored(id))
+                .filter(id -> catalog.shards().get(id) == null && !liveServers.isStored(id))
                 .iterator();
     }
 
@@ -42,16 +42,16 @@ final class RepairPlan {
     }
 
     /** Gives each server that needs one a shard: one that a removed server left at its site, or else a new one. */
-    static void house(Edit edit, Attendance attendance) {
+    static void house(Edit edit, LiveServers liveServers) {
         Catalog catalog = edit.base();
-        List<Server> homeless = new Staffing(catalog).waiting();
+        List<Server> homeless = new ShardAssignment(catalog).waiting();
         if (homeless.isEmpty()) {
             return;
         }
         List<Shard> orphans = new ArrayList<>(catalog.dataShards());
         orphans.removeIf(shard -> shard.home() != null || shard.siteDurable());
-        CopyPlacer placer = new CopyPlacer(catalog, attendance);
-        PrimitiveIterator.OfInt ids = freeIds(catalog, attendance);
+        CopyPlacer placer = new CopyPlacer(catalog, liveServers);
+        PrimitiveIterator.OfInt ids = freeIds(catalog, liveServers);
         for (Server server : homeless) {
             Optional<Shard> orphan = orphans.stream()
                     .filter(shard -> shard.site().equals(server.site()))
@@ -63,14 +63,14 @@ final class RepairPlan {
     }
 
     /** Starts the moves that are needed, those that restore a lost copy first, and redirects those that cannot end. */
-    static void move(Edit edit, Attendance attendance) {
+    static void move(Edit edit, LiveServers liveServers) {
         Catalog catalog = edit.base();
         List<String> arrivals = new ArrayList<>();
         catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
-        CopyPlacer placer = new CopyPlacer(catalog, attendance);
+        CopyPlacer placer = new CopyPlacer(catalog, liveServers);
         Set<Integer> used = catalog.loads(_ -> true).keySet();
         List<Shard> urgentFirst = catalog.shards().stream()
-                .filter(attendance::hasMajority)
+                .filter(liveServers::hasMajority)
                 .sorted(Comparator.<Shard, Boolean>comparing(
                                 shard -> shard.copies().stream().allMatch(placer::isActive))
                         .thenComparing(shard -> shard.id() != Shard.CATALOG && !used.contains(shard.id())))
@@ -79,7 +79,7 @@ final class RepairPlan {
             Optional<List<String>> target = Optional.empty();
             if (shard.moving() && !arriving(shard, shard.target()).stream().allMatch(placer::isActive)) {
                 target = placer.next(shard).or(() -> Optional.of(shard.copies()));
-            } else if (!shard.moving() && arrivals.size() < MOVES && attendance.wasLed(shard)) {
+            } else if (!shard.moving() && arrivals.size() < MOVES && liveServers.wasLed(shard)) {
                 // Before a group has formed, a move would start its copies with different members, and it never could.
                 target = placer.next(shard)
                         .filter(next -> arriving(shard, next).stream()

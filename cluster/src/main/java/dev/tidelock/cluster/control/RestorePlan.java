@@ -32,15 +32,15 @@ final class RestorePlan {
 
     private final Restore request;
     private final BackupCatalog backup;
-    private final Attendance attendance;
+    private final LiveServers liveServers;
     private final List<Server> active;
     private final Set<Integer> pinned;
     private final Set<Integer> needed;
 
-    RestorePlan(Restore request, BackupCatalog backup, Catalog target, Attendance attendance) {
+    RestorePlan(Restore request, BackupCatalog backup, Catalog target, LiveServers liveServers) {
         this.request = request;
         this.backup = backup;
-        this.attendance = attendance;
+        this.liveServers = liveServers;
         active = Slots.active(target);
         pinned = backup.pinnedShards();
         needed = new TreeSet<>(backup.namedShards());
@@ -83,7 +83,7 @@ final class RestorePlan {
         Catalog target = edit.base();
         Map<Integer, Shard> placed = new HashMap<>();
         target.dataShards().stream().filter(this::canStay).forEach(shard -> placed.put(shard.id(), shard));
-        CopyPlacer placer = new CopyPlacer(target, attendance);
+        CopyPlacer placer = new CopyPlacer(target, liveServers);
         // Those with a choice come last, and fill the servers that are left.
         for (int id : needed.stream()
                 .sorted(Comparator.comparing(shard -> !pinned.contains(shard)))
@@ -118,7 +118,7 @@ final class RestorePlan {
         others.stream().filter(other -> needed.contains(other.id())).forEach(other -> leads.add(other.preferred()));
         Server leader = (pinned.contains(old.id()) ? at(site) : active)
                 .stream()
-                        .filter(server -> attendance.present(server.id()))
+                        .filter(server -> liveServers.present(server.id()))
                         .min(Comparator.<Server>comparingInt(server -> leads.count(server.id()))
                                 .thenComparing(server -> !server.site().equals(site))
                                 .thenComparing(Server.IN_ORDER))

@@ -56,7 +56,7 @@ public final class Restores {
             new Method<>("restore-abandon", Restore.Abandon.class, Restore.Abandoned.class);
 
     private final CatalogWriter writer;
-    private final Attendance attendance;
+    private final LiveServers liveServers;
     private final Deployer deployer;
     private final Calls calls;
     private final LeaderCalls leaders;
@@ -69,14 +69,14 @@ public final class Restores {
 
     Restores(
             CatalogWriter writer,
-            Attendance attendance,
+            LiveServers liveServers,
             Deployer deployer,
             Calls calls,
             LeaderCalls leaders,
             Leaders claims) {
         this.claims = claims;
         this.writer = writer;
-        this.attendance = attendance;
+        this.liveServers = liveServers;
         this.deployer = deployer;
         this.calls = calls;
         this.leaders = leaders;
@@ -99,7 +99,7 @@ public final class Restores {
         requireReadable(request.formats());
         writer.confirm();
         BackupCatalog backup = backup(request);
-        var plan = new RestorePlan(request, backup, writer.committed(), attendance);
+        var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
         if (!isAt(request, Stage.LOADING)) {
             writer.update(edit -> {
                 // A version names a deployment, so none of the backup's may be given out again.
@@ -119,7 +119,7 @@ public final class Restores {
     synchronized Restore.Reply finish(Restore request) {
         writer.confirm();
         BackupCatalog backup = backup(request);
-        var plan = new RestorePlan(request, backup, writer.committed(), attendance);
+        var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
         if (!isAt(request, Stage.OVER)) {
             if (!isAt(request, Stage.LOADING)) {
                 throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.REPLACED);
@@ -180,7 +180,7 @@ public final class Restores {
 
     private boolean hasArrived(int id) {
         Shard shard = Objects.requireNonNull(writer.committed().shards().get(id));
-        return !shard.intended().stream().allMatch(attendance::present)
+        return !shard.intended().stream().allMatch(liveServers::present)
                 || (!shard.moving()
                         && (shard.preferred().equals(claims.leader(id))
                                 || writer.committed().isDemoted(shard.preferred()))

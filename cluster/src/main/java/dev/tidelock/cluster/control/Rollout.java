@@ -552,7 +552,7 @@ final class Rollout {
     }
 
     private static void rehearse(Definition definition) {
-        definition.plan().parts().forEach(Rehearsal::requireInstallable);
+        definition.plan().parts().forEach(TrialInstall::requireInstallable);
     }
 
     Definition definition(Layout layout) {

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The catalog leader's knowledge of which servers are there, from their heartbeats. It lets them in, too. */
-final class Roster implements Attendance {
+final class Roster implements LiveServers {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final Duration GATHERING_PER_SERVER = Duration.ofMillis(10);
 

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A look at the catalog for many callers. It must begin after it was asked for, so they share the next one, not the running one. */
-final class SharedLook {
+final class SharedCatalogRead {
     private final Calls calls;
     private final Duration patience;
     private final BooleanSupplier look;
@@ -17,7 +17,7 @@ final class SharedLook {
     private @Nullable CompletableFuture<Boolean> next;
     private boolean looking;
 
-    SharedLook(Calls calls, Duration patience, BooleanSupplier look) {
+    SharedCatalogRead(Calls calls, Duration patience, BooleanSupplier look) {
         this.calls = calls;
         this.patience = patience;
         this.look = look;

@@ -8,7 +8,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Mobility;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.place.ShardSlot;
@@ -165,9 +165,11 @@ final class Slots {
                 .map(Shard::home)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
-        Staffing staffing = new Staffing(catalog);
+        ShardAssignment shardAssignment = new ShardAssignment(catalog);
         for (Server server : there) {
-            if (!homes.contains(server.id()) && !staffing.inReserve(server.id()) && roster.present(server.id())) {
+            if (!homes.contains(server.id())
+                    && !shardAssignment.inReserve(server.id())
+                    && roster.present(server.id())) {
                 int id = ids.nextInt();
                 unmade.put(id, server);
                 offered.add(new ShardSlot(id, site, server.machine(), true, 0));

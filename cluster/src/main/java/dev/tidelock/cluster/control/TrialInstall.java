@@ -14,10 +14,10 @@ import org.slf4j.LoggerFactory;
  * Installs a part on a scratch shard first. A real shard whose engine throws gives up its lead, at every retry, and an
  * install cannot be taken back once another of its parts has begun to deliver the items that it inherited.
  */
-final class Rehearsal {
-    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class TrialInstall {
+    private static final Logger LOG = LoggerFactory.getLogger(TrialInstall.class);
 
-    private Rehearsal() {}
+    private TrialInstall() {}
 
     /** Throws a refusal if a leader or a follower would fail on the install. */
     static void requireInstallable(Part part) {

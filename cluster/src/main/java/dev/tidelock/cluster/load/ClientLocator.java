@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Works out where this server's clients are, by matching their round trips with those to the sites. Any thread. */
-public final class Audience {
+public final class ClientLocator {
     /** Sites that are closer than this cannot be told apart, and little would be gained. */
     private static final long DISTINCT_NANOS = Duration.ofMillis(3).toNanos();
 

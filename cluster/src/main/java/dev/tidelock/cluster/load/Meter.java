@@ -41,7 +41,7 @@ public final class Meter {
 
     private record Led(Leadership term, Recent<Counts> counts) {}
 
-    private final Audience audience;
+    private final ClientLocator clientLocator;
     private final BooleanSupplier demoted;
     private final Copies copies;
     private final CatalogView view;
@@ -50,16 +50,16 @@ public final class Meter {
     private final Recent<Processor.Totals> usage = new Recent<>();
     private final Map<Integer, Led> led = new ConcurrentHashMap<>();
 
-    public Meter(Copies copies, CatalogView view, Tally tally, Audience audience, BooleanSupplier demoted) {
-        this.audience = audience;
+    public Meter(Copies copies, CatalogView view, Tally tally, ClientLocator clientLocator, BooleanSupplier demoted) {
+        this.clientLocator = clientLocator;
         this.demoted = demoted;
         this.copies = copies;
         this.view = view;
         this.tally = tally;
     }
 
-    public Audience audience() {
-        return audience;
+    public ClientLocator audience() {
+        return clientLocator;
     }
 
     public void serve(Calls calls) {
@@ -98,7 +98,7 @@ public final class Meter {
             processor.watchForStalls();
         }
         List<PartLoad> parts = new ArrayList<>();
-        Map<Audience.Seat, String> sites = audience.sites(request.site(), request.nanosBySite());
+        Map<ClientLocator.Seat, String> sites = clientLocator.sites(request.site(), request.nanosBySite());
         led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span, sites));
         return new ServerLoad(used, Set.copyOf(led.keySet()), parts, demoted.getAsBoolean());
     }
@@ -141,7 +141,11 @@ public final class Meter {
     }
 
     private static void addParts(
-            List<PartLoad> all, int shard, Recent<Counts> recent, Duration span, Map<Audience.Seat, String> sites) {
+            List<PartLoad> all,
+            int shard,
+            Recent<Counts> recent,
+            Duration span,
+            Map<ClientLocator.Seat, String> sites) {
         Recent.At<Counts> now = recent.latest(System.nanoTime());
         if (now == null) {
             return;
@@ -158,7 +162,7 @@ public final class Meter {
                     deployment,
                     shard,
                     traffic,
-                    sites.get(new Audience.Seat(part.connector(), shard)),
+                    sites.get(new ClientLocator.Seat(part.connector(), shard)),
                     part.buffers()));
         });
     }

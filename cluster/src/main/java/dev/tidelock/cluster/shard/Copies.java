@@ -50,7 +50,7 @@ public final class Copies {
     /** By shard, the version of the latest view that gave this server a copy. */
     private final Map<Integer, Long> assignedAt = new ConcurrentHashMap<>();
 
-    private final Fitness fitness;
+    private final StorageHealth storageHealth;
     private final LossNotices notices;
     private final DataFolder folder;
     private final DiskSpace space;
@@ -70,7 +70,7 @@ public final class Copies {
         this.self = transport.serverId();
         this.replication = replication;
         notices = new LossNotices(transport, leaders, this::host);
-        fitness = new Fitness(folder);
+        storageHealth = new StorageHealth(folder);
         this.folder = folder;
         space = new DiskSpace(folder, this);
 
@@ -167,9 +167,9 @@ public final class Copies {
         all().forEach(Copy::shareHeap);
     }
 
-    /** See {@link Fitness}. */
+    /** See {@link StorageHealth}. */
     public boolean fit() {
-        return fitness.isFit();
+        return storageHealth.isFit();
     }
 
     public List<CopyReport> reports() {
@@ -318,7 +318,7 @@ public final class Copies {
                 restart(copy, String.valueOf(status.waitingFor()), RETRY_AFTER);
             }
         }
-        fitness.judge(!failed.isEmpty());
+        storageHealth.judge(!failed.isEmpty());
     }
 
     void restart(Copy copy, String waitingFor, Duration pause) {

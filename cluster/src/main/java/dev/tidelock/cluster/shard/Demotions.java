@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that has this server judged, and hands over its leads while it is slow or demoted. The {@link Steward}
+ * The thread that has this server judged, and hands over its leads while it is slow or demoted. The {@link Reconciler}
  * starts it. It never touches the disk, which may be what hangs.
  */
 final class Demotions implements AutoCloseable {

@@ -234,7 +234,7 @@ public final class Orders {
     private Installed install(Install order) {
         copies.requireHost(order.target().shard());
         try {
-            new Carrier(leaders, this, order).install();
+            new PartInstaller(leaders, this, order).install();
             return new Installed(null);
         } catch (ClusterException e) {
             return new Installed(e.getMessage());

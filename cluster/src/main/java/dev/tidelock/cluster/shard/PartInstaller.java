@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * One attempt to install one part, at the leader of its shard. It fetches what the part inherits from the old shards and passes it on piece by
  * piece, so that no message, record or heap has all of it.
  */
-final class Carrier {
+final class PartInstaller {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** For all parts of a connector together, since they are installed at once. */
@@ -28,7 +28,7 @@ final class Carrier {
     private final List<ByteString> pieces = new ArrayList<>();
     private int deliveries;
 
-    Carrier(LeaderCalls leaders, Orders orders, Orders.Install order) {
+    PartInstaller(LeaderCalls leaders, Orders orders, Orders.Install order) {
         this.leaders = leaders;
         this.orders = orders;
         this.order = order;

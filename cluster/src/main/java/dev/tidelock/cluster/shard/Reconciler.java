@@ -9,7 +9,7 @@ import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.slow.SlowWatch;
@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The thread that keeps this server in line with its view of the catalog: addresses, the saved view, and copies. */
-public final class Steward implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+public final class Reconciler implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
     private static final Duration ROUND_EVERY = Duration.ofMillis(250);
     private static final Duration UNREADY_ROUND_EVERY = Duration.ofMillis(50);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(1);
@@ -63,7 +63,7 @@ public final class Steward implements AutoCloseable {
     // Guarded by this.
     private long addressedVersion;
 
-    public Steward(
+    public Reconciler(
             MemberConfig config,
             Transport transport,
             DataFolder folder,
@@ -184,7 +184,7 @@ public final class Steward implements AutoCloseable {
             MemoryPlan.OF_PROCESS.setDefinitionBytes(new Footprint(catalog).on(self));
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
-                    && (housed || !new Staffing(catalog).isWaiting(self));
+                    && (housed || !new ShardAssignment(catalog).isWaiting(self));
             assignedVersion = catalog.version();
             assignedConfirmed = confirmed;
         }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Whether this server can keep copies. One that answers but cannot is replaced like a silent one. */
-final class Fitness {
+final class StorageHealth {
     /** Longer than a stopped copy takes to be tried again and to stop again. */
     private static final Duration CALM_FOR = Duration.ofSeconds(8);
 
@@ -20,7 +20,7 @@ final class Fitness {
     private Deadline calm = Deadline.after(Duration.ZERO);
     private long neededBytes;
 
-    Fitness(DataFolder folder) {
+    StorageHealth(DataFolder folder) {
         this.folder = folder;
     }
 

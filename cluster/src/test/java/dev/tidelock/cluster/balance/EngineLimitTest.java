@@ -2,7 +2,7 @@ package dev.tidelock.cluster.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.cluster.balance.Picture.Demand;
+import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.load.Traffic;
 import java.util.List;
@@ -16,37 +16,37 @@ class EngineLimitTest {
 
     @Test
     void busyEnginesOnRoomyMachinesAreWeighedWithoutTheirClients() {
-        Picture whole = picture(2, 100_000, 0.25);
+        LoadSnapshot whole = picture(2, 100_000, 0.25);
         assertThat(cost(whole, FAST)).isLessThan(cost(whole, TALKATIVE));
 
-        Picture engines = EngineLimit.applyTo(whole);
+        LoadSnapshot engines = EngineLimit.applyTo(whole);
         assertThat(cost(engines, FAST) / cost(engines, TALKATIVE)).isBetween(1.9, 2.1);
     }
 
     @Test
     void smallMachinesAndIdleEnginesAreWeighedWhole() {
-        for (Picture whole : List.of(picture(1, 100_000, 0.25), picture(2, 10_000, 0.025))) {
+        for (LoadSnapshot whole : List.of(picture(1, 100_000, 0.25), picture(2, 10_000, 0.025))) {
             assertThat(EngineLimit.applyTo(whole)).isSameAs(whole);
         }
     }
 
     @Test
     void enginesAreBusyByTheirMeasuredTimeWhateverTheirTraffic() {
-        Picture dearSteps = picture(2, 10_000, 0.25);
+        LoadSnapshot dearSteps = picture(2, 10_000, 0.25);
         assertThat(cost(EngineLimit.applyTo(dearSteps), FAST))
                 .isGreaterThan(cost(EngineLimit.applyTo(dearSteps), TALKATIVE));
 
-        Picture cheapSteps = picture(2, 100_000, 0.025);
+        LoadSnapshot cheapSteps = picture(2, 100_000, 0.025);
         assertThat(EngineLimit.applyTo(cheapSteps)).isSameAs(cheapSteps);
     }
 
-    private static double cost(Picture picture, PartName part) {
-        Demand demand = picture.demands().getOrDefault(part, Demand.NONE);
+    private static double cost(LoadSnapshot loadSnapshot, PartName part) {
+        Demand demand = loadSnapshot.demands().getOrDefault(part, Demand.NONE);
         return Costs.leading(demand.traffic(), 0) + demand.surplus();
     }
 
-    private static Picture picture(double capacity, double steps, double engine) {
-        return new Picture(
+    private static LoadSnapshot picture(double capacity, double steps, double engine) {
+        return new LoadSnapshot(
                 Catalog.EMPTY,
                 Map.of("m", capacity),
                 Map.of(),

@@ -10,7 +10,7 @@ import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.catalog.Staffing;
+import dev.tidelock.cluster.catalog.ShardAssignment;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,11 +71,11 @@ class RepairPlanTest {
         var layout = Catalogs.layout(1, List.of(part));
 
         edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));
-        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+        edit(edit -> RepairPlan.house(edit, LiveServers.EVERYONE));
 
         assertThat(catalog.dataShards()).hasSize(4);
         assertThat(catalog.dataShards().getLast().site()).isEqualTo(full.site());
-        assertThat(new Staffing(catalog).waiting()).isEmpty();
+        assertThat(new ShardAssignment(catalog).waiting()).isEmpty();
     }
 
     @Test
@@ -101,7 +101,7 @@ class RepairPlanTest {
         setState(Enrolment.State.ACTIVE, site);
         settle();
         assertThat(held().keySet()).isEqualTo(working);
-        assertThat(new Staffing(catalog).waiting()).isEmpty();
+        assertThat(new ShardAssignment(catalog).waiting()).isEmpty();
     }
 
     @Test
@@ -122,7 +122,7 @@ class RepairPlanTest {
         enrol(2, 2, 2);
         edit(edit -> edit.put(
                 new Enrolment(new Server("late", "site2", "late", "", "", "", 0), Enrolment.State.ACTIVE, "0.2.0")));
-        Attendance onlyFirstLed = new Attendance() {
+        LiveServers onlyFirstLed = new LiveServers() {
             @Override
             public boolean present(String server) {
                 return true;
@@ -173,12 +173,12 @@ class RepairPlanTest {
     void aMoveToAServerThatGoesAwayIsRedirectedAndItsCopyKept() {
         enrol(9, 9, 3);
         setState(Enrolment.State.AWAY, "s0");
-        edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+        edit(edit -> RepairPlan.move(edit, LiveServers.EVERYONE));
         Shard first = catalog.dataShards().getFirst();
         String newcomer = first.target().getFirst();
 
         setState(Enrolment.State.AWAY, newcomer);
-        edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+        edit(edit -> RepairPlan.move(edit, LiveServers.EVERYONE));
 
         Shard redirected = catalog.dataShards().getFirst();
         assertThat(redirected.target()).hasSize(3).doesNotContain("s0", newcomer);
@@ -231,7 +231,7 @@ class RepairPlanTest {
         Server moved = new Server(id, "new", catalog.requireServer(id).server().machine(), "", "", "", 0);
         edit(edit -> edit.put(new Enrolment(moved, Enrolment.State.ACTIVE, "0.2.0")));
         edit(RepairPlan::evict);
-        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+        edit(edit -> RepairPlan.house(edit, LiveServers.EVERYONE));
         settle();
     }
 
@@ -247,7 +247,7 @@ class RepairPlanTest {
                 edit.put(new Enrolment(server, Enrolment.State.ACTIVE, "0.2.0"));
             }
         });
-        edit(edit -> RepairPlan.house(edit, Attendance.EVERYONE));
+        edit(edit -> RepairPlan.house(edit, LiveServers.EVERYONE));
     }
 
     private void setState(Enrolment.State state, String... servers) {
@@ -258,7 +258,7 @@ class RepairPlanTest {
     /** Carries out moves until none is wanted, and returns how many there were. */
     private int settle() {
         for (int moves = 0; ; ) {
-            edit(edit -> RepairPlan.move(edit, Attendance.EVERYONE));
+            edit(edit -> RepairPlan.move(edit, LiveServers.EVERYONE));
             List<Shard> moving = catalog.shards().stream().filter(Shard::moving).toList();
             if (moving.isEmpty()) {
                 return moves;

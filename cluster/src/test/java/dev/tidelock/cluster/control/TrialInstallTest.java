@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class TrialInstallTest {
     private final Part part = Planner.plan(
                     "queue",
                     1,
@@ -25,14 +25,14 @@ class RehearsalTest {
 
     @Test
     void aSoundPartPasses() {
-        assertThatCode(() -> Rehearsal.requireInstallable(part)).doesNotThrowAnyException();
+        assertThatCode(() -> TrialInstall.requireInstallable(part)).doesNotThrowAnyException();
     }
 
     @Test
     void aPartOnWhichTheEngineThrowsIsRefused() {
         Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of(), List.of());
 
-        assertThatThrownBy(() -> Rehearsal.requireInstallable(withoutBuffers))
+        assertThatThrownBy(() -> TrialInstall.requireInstallable(withoutBuffers))
                 .hasMessageContaining("nothing changed")
                 .isInstanceOfSatisfying(
                         ClusterException.class, e -> assertThat(e.kind()).isEqualTo(ClusterException.Kind.REFUSED));

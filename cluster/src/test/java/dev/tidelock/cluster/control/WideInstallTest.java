@@ -3,8 +3,8 @@ package dev.tidelock.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tidelock.compiler.Planner;
-import dev.tidelock.compiler.ShardSlot;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Part;

@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class AudienceTest {
+class ClientLocatorTest {
     private static final Map<String, Long> FROM_A = Map.of("b", 4_000_000L, "c", 10_000_000L);
 
     @Test
@@ -30,22 +30,22 @@ class AudienceTest {
 
     @Test
     void mostClientsDecideWhileTheyAreThere() {
-        Audience audience = new Audience();
-        audience.add("queue", 1, () -> 300_000);
-        Runnable first = audience.add("queue", 1, () -> 4_000_000);
-        Runnable second = audience.add("queue", 1, () -> 4_000_000);
-        assertThat(audience.sites("a", FROM_A).values()).containsExactly("b");
+        ClientLocator clientLocator = new ClientLocator();
+        clientLocator.add("queue", 1, () -> 300_000);
+        Runnable first = clientLocator.add("queue", 1, () -> 4_000_000);
+        Runnable second = clientLocator.add("queue", 1, () -> 4_000_000);
+        assertThat(clientLocator.sites("a", FROM_A).values()).containsExactly("b");
 
         first.run();
         second.run();
-        assertThat(audience.sites("a", FROM_A).values()).containsExactly("a");
+        assertThat(clientLocator.sites("a", FROM_A).values()).containsExactly("a");
     }
 
     private static Collection<String> sites(Map<String, Long> distances, double... millis) {
-        Audience audience = new Audience();
+        ClientLocator clientLocator = new ClientLocator();
         for (double each : millis) {
-            audience.add("queue", 1, () -> (long) (each * 1e6));
+            clientLocator.add("queue", 1, () -> (long) (each * 1e6));
         }
-        return audience.sites("a", distances).values();
+        return clientLocator.sites("a", distances).values();
     }
 }

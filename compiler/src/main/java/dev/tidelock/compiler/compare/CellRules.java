@@ -1,7 +1,7 @@
 package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.Terms;
 import com.google.common.collect.Sets;
+import dev.tidelock.compiler.Terms;
 import dev.tidelock.compiler.compare.Moves.Move;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;

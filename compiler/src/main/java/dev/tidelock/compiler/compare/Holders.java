@@ -1,14 +1,14 @@
 package dev.tidelock.compiler.compare;
 
-import dev.tidelock.compiler.place.Chains;
-import dev.tidelock.compiler.Terms;
-import dev.tidelock.compiler.StateNames;
-import dev.tidelock.compiler.Wiring;
 import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.place.Chains.Chain;
+import dev.tidelock.compiler.StateNames;
+import dev.tidelock.compiler.Terms;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Slot;
+import dev.tidelock.compiler.place.Chains;
+import dev.tidelock.compiler.place.Chains.Chain;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.End;

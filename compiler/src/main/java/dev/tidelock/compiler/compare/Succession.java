@@ -1,8 +1,8 @@
 package dev.tidelock.compiler.compare;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.compiler.DisjointSets;
 import dev.tidelock.compiler.Plan;
-import com.google.common.collect.Sets;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.tidelock.compiler.draw;
 
-import dev.tidelock.compiler.place.AtomPlaces;
-import dev.tidelock.compiler.Wiring;
-import dev.tidelock.compiler.Plan;
 import com.google.common.base.Ascii;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Wiring;
+import dev.tidelock.compiler.place.AtomPlaces;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;

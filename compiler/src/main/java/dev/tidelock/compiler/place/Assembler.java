@@ -1,10 +1,10 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Terms;
-import dev.tidelock.compiler.StateNames;
-import dev.tidelock.compiler.Wiring;
-import dev.tidelock.compiler.Plan;
 import dev.tidelock.automaton.search.Absences;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.StateNames;
+import dev.tidelock.compiler.Terms;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;

@@ -1,8 +1,8 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Wiring;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.model.Primitive;

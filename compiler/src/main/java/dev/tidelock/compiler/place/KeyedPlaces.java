@@ -1,9 +1,9 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.DisjointSets;
-import dev.tidelock.compiler.Wiring;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.compiler.DisjointSets;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.PlanException;
 import com.google.common.base.Ascii;
+import dev.tidelock.compiler.PlanException;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;

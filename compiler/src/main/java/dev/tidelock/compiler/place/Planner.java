@@ -1,8 +1,8 @@
 package dev.tidelock.compiler.place;
 
 import dev.tidelock.compiler.ConnectorCheck;
-import dev.tidelock.compiler.Wiring;
 import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import java.util.HashMap;

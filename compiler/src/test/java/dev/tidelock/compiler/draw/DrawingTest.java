@@ -1,9 +1,9 @@
 package dev.tidelock.compiler.draw;
 
-import dev.tidelock.compiler.Plans;
-import dev.tidelock.compiler.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Plans;
 import dev.tidelock.model.Connector;
 import java.io.StringReader;
 import javax.xml.parsers.DocumentBuilderFactory;

@@ -1,7 +1,5 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Plans;
-import dev.tidelock.compiler.Plan;
 import static dev.tidelock.compiler.Plans.at;
 import static dev.tidelock.compiler.Plans.buffers;
 import static dev.tidelock.compiler.Plans.compile;
@@ -11,6 +9,8 @@ import static dev.tidelock.compiler.Plans.wires;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Plans;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;

@@ -1,10 +1,10 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Plans;
-import dev.tidelock.compiler.PlanException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.compiler.PlanException;
+import dev.tidelock.compiler.Plans;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.PlacementRule;
 import java.io.IOException;

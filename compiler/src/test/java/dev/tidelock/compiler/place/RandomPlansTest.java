@@ -1,12 +1,12 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Flows;
-import dev.tidelock.compiler.Plans;
-import dev.tidelock.compiler.Wiring;
-import dev.tidelock.compiler.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidelock.compiler.Flows;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Plans;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;

@@ -119,7 +119,7 @@ public final class BufferEnd extends OwnEnd {
 
     /** Whether it is a half that does not hear the other. */
     public boolean isCutOff() {
-        return half != null && !region.context.links.isUp(region.part.whereabouts.shardOf(half.peer));
+        return half != null && !region.context.links.isUp(region.part.partLocations.shardOf(half.peer));
     }
 
     /** Items below this index fit into the buffer, if its reading end is here. */

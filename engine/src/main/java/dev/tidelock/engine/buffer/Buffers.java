@@ -43,7 +43,7 @@ public final class Buffers {
         }
         withUnusedCredit().stream()
                 .filter(half -> part.context.nowNanos >= dueNanos
-                        || part.context.host.missesCopyOf(part.whereabouts.shardOf(half.peer)))
+                        || part.context.host.missesCopyOf(part.partLocations.shardOf(half.peer)))
                 .forEach(BufferHalf.Writing::trustSavedCredit);
         if (!withUnusedCredit().isEmpty()) {
             part.context.timers.after(LOOK_EVERY_NANOS, () -> reviewSavedCredit(part, dueNanos));

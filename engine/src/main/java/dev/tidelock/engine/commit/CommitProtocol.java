@@ -39,7 +39,7 @@ public final class CommitProtocol {
 
     /** Prepares the shares that have waited for an end. */
     public void admitShares() {
-        participant.lobby.admit();
+        participant.delayedShares.admit();
     }
 
     /** A way to a coordinator may have opened. */

@@ -17,7 +17,7 @@ import java.util.Set;
  * Delays the shares that need a buffer on whose other end rounds rely, until those are over or their coordinator is out of reach. If
  * the share's own coordinator relies on buffers too, each could wait for the other. Then only the one that outranks the other waits.
  */
-final class Lobby {
+final class DelayedShares {
     /** One would do for a coordinator that plans at once. */
     private static final int ROUND_TRIPS_TO_RETRY = 2;
 
@@ -31,7 +31,7 @@ final class Lobby {
     /** By end, the last share that might not wait for it. */
     private final Map<OwnEnd, Refusal> refusals = new LinkedHashMap<>(0);
 
-    Lobby(Region region) {
+    DelayedShares(Region region) {
         this.region = region;
     }
 

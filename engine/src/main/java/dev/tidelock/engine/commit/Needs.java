@@ -42,7 +42,7 @@ final class Needs {
     }
 
     /**
-     * The hold that meets the need, or null if none can. Outside the {@link Lobby}, a need never waits.
+     * The hold that meets the need, or null if none can. Outside the {@link DelayedShares}, a need never waits.
      *
      * @param stored gets the holds that the log is to have: that one, or those that it stands for at a fold
      */

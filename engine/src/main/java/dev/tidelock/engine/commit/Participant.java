@@ -83,7 +83,7 @@ final class Participant {
     }
 
     final Pledges pledges;
-    final Lobby lobby;
+    final DelayedShares delayedShares;
 
     private final Region region;
     private final Context context;
@@ -104,7 +104,7 @@ final class Participant {
         this.region = region;
         this.context = region.context;
         this.pledges = new Pledges(region);
-        this.lobby = new Lobby(region);
+        this.delayedShares = new DelayedShares(region);
         this.ask = new Chore(context.timers.afterMillis(100), this::ask);
         this.askNow = new Chore(context.reporting::add, () -> askAbout(share -> share.voted));
     }
@@ -112,7 +112,8 @@ final class Participant {
     /** @param votesLast false if the round goes on to fragments below, whose votes will come through here later */
     void prepare(RoundId round, Messages.Share wanted, List<Messages.Item> items, boolean votesLast) {
         List<Messages.Need> needs = Wire.needs(wanted);
-        lobby.enter(round, wanted.getReliesOnBuffers(), needs, () -> prepare(round, wanted, needs, items, votesLast));
+        delayedShares.enter(
+                round, wanted.getReliesOnBuffers(), needs, () -> prepare(round, wanted, needs, items, votesLast));
     }
 
     private void prepare(
@@ -233,7 +234,7 @@ final class Participant {
 
     void decided(RoundId round, int prefix, List<Integer> routeBack) {
         Prepared share = inDoubt.get(round);
-        lobby.decided(round);
+        delayedShares.decided(round);
         if (share == null) {
             // The coordinator forgets its copy of a share once that is acknowledged.
             if (prefix == 0 || !recoveries.containsKey(round.shard())) {

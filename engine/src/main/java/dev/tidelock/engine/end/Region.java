@@ -282,8 +282,8 @@ public abstract class Region {
 
     public void sendAlong(List<Integer> way, Messages.Message.Builder message, Urgency urgency) {
         context.links.sendAlong(
-                part.whereabouts.shardsAlong(way),
-                part.whereabouts.address(message.setRegion(id), way.getFirst()),
+                part.partLocations.shardsAlong(way),
+                part.partLocations.address(message.setRegion(id), way.getFirst()),
                 urgency);
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was last found out about the items that a source has or is yet to get: see {@link dev.tidelock.automaton.Ends#sample}.
+ * What was last found out about the items that a source has or is yet to get: see {@link dev.tidelock.automaton.search.Ends#sample}.
  * It only decides which item is blamed, so none of it is logged, and the collector may take it.
  */
 public final class Sample {

@@ -12,7 +12,7 @@ import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.engine.turn.Turnstile;
+import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +36,7 @@ final class Sifter {
     private final Region region;
     private final Allowance allowance;
     private final Chore run;
-    private final Turnstile.Ticket place;
+    private final FairSemaphore.Ticket place;
     private final Deque<PutLane> due = new ArrayDeque<>(0);
 
     /** Lanes whose next result has no room. */

@@ -3,7 +3,7 @@ package dev.tidelock.engine.move;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.link.Urgency;
-import dev.tidelock.engine.part.Whereabouts;
+import dev.tidelock.engine.part.PartLocations;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
@@ -24,7 +24,7 @@ final class Arrival {
     private final Moves moves;
     private final Context context;
     private PartStore part;
-    private Whereabouts whereabouts;
+    private PartLocations partLocations;
     private long attempt;
     private long heapBytes;
     private long unweighedBytes;
@@ -33,7 +33,7 @@ final class Arrival {
         this.moves = moves;
         this.context = moves.context;
         this.part = part;
-        this.whereabouts = new Whereabouts(part);
+        this.partLocations = new PartLocations(part);
     }
 
     static PartStore install(Context context, Part definition, Effect.Locate location) {
@@ -65,11 +65,11 @@ final class Arrival {
 
     /** Where the neighbours are comes with the copy. */
     Stream<Integer> peers() {
-        return attempt == 0 ? Stream.of(part.location().other()) : whereabouts.peers();
+        return attempt == 0 ? Stream.of(part.location().other()) : partLocations.peers();
     }
 
     void receive(int source, Messages.Message message) {
-        if (!whereabouts.isAddressee(message)) {
+        if (!partLocations.isAddressee(message)) {
             return;
         }
         Messages.Transfer transfer = message.getTransfer();
@@ -77,7 +77,7 @@ final class Arrival {
             attempt = transfer.getAttempt();
             erase();
             part = install(context, part.part(), part.location());
-            whereabouts = new Whereabouts(part);
+            partLocations = new PartLocations(part);
             part.countSharing();
             heapBytes = 0;
         } else if (transfer.getAttempt() != attempt) {
@@ -112,7 +112,7 @@ final class Arrival {
     }
 
     private boolean isLinked() {
-        return whereabouts.neighbours().stream().map(whereabouts::shardOf).allMatch(context.links::isUp);
+        return partLocations.neighbours().stream().map(partLocations::shardOf).allMatch(context.links::isUp);
     }
 
     private static void answer(Context context, int source, long deployment, Messages.Receipt receipt) {

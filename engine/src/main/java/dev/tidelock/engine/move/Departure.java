@@ -2,7 +2,7 @@ package dev.tidelock.engine.move;
 
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.part.Whereabouts;
+import dev.tidelock.engine.part.PartLocations;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source's side of a move. The part runs on while a {@link Feed} brings the target up to date. Then it is sealed,
+ * The source's side of a move. The part runs on while a {@link PartTransfer} brings the target up to date. Then it is sealed,
  * and once that is saved the target is told to start. Before the seal nothing is logged here, and the source may give up.
  */
 final class Departure {
@@ -28,7 +28,7 @@ final class Departure {
     final PartStore store;
     private final Moves moves;
     private final Context context;
-    private final Whereabouts whereabouts;
+    private final PartLocations partLocations;
     private final List<Consumer<Boolean>> waiters = new ArrayList<>();
     private final Chore pump;
     private final Chore watch;
@@ -36,7 +36,7 @@ final class Departure {
     /** Null once it has left. */
     private @Nullable LivePart running;
     /** Null while the link is down, and when there is nothing more to send. */
-    private @Nullable Feed feed;
+    private @Nullable PartTransfer partTransfer;
 
     private boolean sealSaved;
     private boolean headway;
@@ -48,7 +48,7 @@ final class Departure {
         this.context = moves.context;
         this.store = store;
         this.target = target;
-        this.whereabouts = new Whereabouts(store);
+        this.partLocations = new PartLocations(store);
         this.pump = new Chore(context.closing::add, this::pump);
         this.watch = new Chore(context.timers.afterMillis(PATIENCE_MILLIS), this::watch);
         watch.schedule();
@@ -77,7 +77,7 @@ final class Departure {
 
     /** The neighbours still hear what the part said last. */
     Stream<Integer> peers() {
-        return Stream.concat(Stream.of(target), whereabouts.peers());
+        return Stream.concat(Stream.of(target), partLocations.peers());
     }
 
     void await(Consumer<Boolean> waiter) {
@@ -89,12 +89,14 @@ final class Departure {
 
     /** Whatever was sent before may have been lost. */
     void restart() {
-        feed = !arrived && context.links.isUp(target) ? new Feed(context, store, target, moves.newAttempt()) : null;
+        partTransfer = !arrived && context.links.isUp(target)
+                ? new PartTransfer(context, store, target, moves.newAttempt())
+                : null;
         pump.schedule();
     }
 
     void receive(Messages.Receipt receipt) {
-        Feed current = feed;
+        PartTransfer current = partTransfer;
         if (current == null || receipt.getAttempt() != current.attempt) {
             return;
         }
@@ -102,7 +104,7 @@ final class Departure {
             sight(true);
             if (receipt.getSaved()) {
                 arrived = true;
-                feed = null;
+                partTransfer = null;
                 answer(true);
             }
             return;
@@ -122,7 +124,7 @@ final class Departure {
     /** Lets the part run on, or erases it if it has left. */
     void close() {
         closed = true;
-        feed = null;
+        partTransfer = null;
         if (running == null) {
             context.journal.write(store, new Effect.Remove());
         } else {
@@ -136,8 +138,8 @@ final class Departure {
         boolean own = effect instanceof Effect.Enter
                 || (effect instanceof Effect.Locate location
                         && location.origin() == store.part().shard());
-        if (feed != null && !own) {
-            feed.add(effect);
+        if (partTransfer != null && !own) {
+            partTransfer.add(effect);
             pump.schedule();
         }
     }
@@ -156,11 +158,11 @@ final class Departure {
     }
 
     private void pump() {
-        if (feed == null) {
+        if (partTransfer == null) {
             return;
         }
-        feed.send(sealSaved);
-        if (store.stage() != Stage.LEFT && feed.isOverwhelmed()) {
+        partTransfer.send(sealSaved);
+        if (store.stage() != Stage.LEFT && partTransfer.isOverwhelmed()) {
             moves.callOff(store.part().deployment());
         }
     }

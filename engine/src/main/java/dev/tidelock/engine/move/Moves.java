@@ -100,7 +100,7 @@ public final class Moves implements Mover {
         } else if (arrival != null) {
             arrival.receive(peer, message);
         } else if (resident != null
-                && resident.whereabouts.isAddressee(message)
+                && resident.partLocations.isAddressee(message)
                 && message.getTransfer().getFirst()) {
             Arrival.confirm(context, peer, message);
         }

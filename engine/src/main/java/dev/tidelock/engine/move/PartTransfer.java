@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.link.Urgency;
-import dev.tidelock.engine.part.Whereabouts;
+import dev.tidelock.engine.part.PartLocations;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.PartStore;
@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** One attempt to copy a part, within one session of a link: its state at the start, and then every change to it. */
-final class Feed {
+final class PartTransfer {
     private static final int PIECE_BYTES = 256 << 10;
     /** Small, since the target's other connectors wait for the same records. */
     private static final long LEAST_WINDOW_BYTES = 2L << 20;
@@ -47,7 +47,7 @@ final class Feed {
     private long lagBytes = Integer.MAX_VALUE;
     private boolean finished;
 
-    Feed(Context context, PartStore part, int target, long attempt) {
+    PartTransfer(Context context, PartStore part, int target, long attempt) {
         context.count(Counter.COPIES_BEGUN);
         this.context = context;
         this.target = target;
@@ -56,7 +56,7 @@ final class Feed {
         Effect.Locate own = part.location();
         this.head = Messages.Message.newBuilder()
                 .setDeployment(part.part().deployment())
-                .setReceiver(Whereabouts.stay(own.origin(), own.moves() + 1))
+                .setReceiver(PartLocations.stay(own.origin(), own.moves() + 1))
                 .build();
         // These go first, so that the target links to the neighbours while the rest arrives.
         part.locations().stream().filter(other -> !other.equals(own)).forEach(changes::write);

@@ -12,7 +12,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.engine.turn.Turnstile;
+import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.model.Value;
 import java.util.Objects;
 import java.util.Set;
@@ -35,7 +35,7 @@ final class Finder {
     private final View view;
     private final Allowance allowance;
     private final Chore watch;
-    private final Turnstile.Ticket place;
+    private final FairSemaphore.Ticket place;
     private boolean slow;
     private boolean cancelled;
     private long searchedWithinBytes;

@@ -95,7 +95,7 @@ final class Introductions {
     private boolean isPlaced(int neighbour) {
         return negotiation.path().contains(neighbour)
                 || negotiation.piece(neighbour) != null
-                || region.context.links.isSilent(region.part.whereabouts.shardOf(neighbour));
+                || region.context.links.isSilent(region.part.partLocations.shardOf(neighbour));
     }
 
     /** Its fragment is asking what became of an earlier leader's round, and will offer it again if that came to nothing. */

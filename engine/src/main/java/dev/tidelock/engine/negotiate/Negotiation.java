@@ -1,6 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.Automaton;
+import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Hold;

@@ -151,7 +151,7 @@ final class Offers {
     }
 
     private boolean hasRoomOnLink(int neighbour) {
-        return region.context.links.hasRoomForOffer(region.part.whereabouts.shardOf(neighbour), goOn);
+        return region.context.links.hasRoomForOffer(region.part.partLocations.shardOf(neighbour), goOn);
     }
 
     /** If the offer is full, another follows it. */

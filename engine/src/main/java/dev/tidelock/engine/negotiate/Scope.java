@@ -1,7 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;

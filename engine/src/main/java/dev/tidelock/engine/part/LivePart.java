@@ -12,8 +12,8 @@ import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
+import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.engine.turn.Firing;
-import dev.tidelock.engine.turn.Turnstile;
 import dev.tidelock.model.Value;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -30,7 +30,7 @@ public final class LivePart {
 
     public final Context context;
     public final PartStore store;
-    public final Whereabouts whereabouts;
+    public final PartLocations partLocations;
     public final LogicalClock clock;
 
     /** Each move raises the term, so the other parts take it for a failover. */
@@ -40,7 +40,7 @@ public final class LivePart {
     public final boolean isSpread;
 
     public final Firing.Queue firing;
-    public final Turnstile searchesAside;
+    public final FairSemaphore searchesAside;
     public final RoundLoad rounds;
     public final Budget budget;
     public final Account account;
@@ -64,13 +64,13 @@ public final class LivePart {
         this.context = context;
         this.firing = context.firing.new Queue();
         this.budget = budget;
-        this.searchesAside = new Turnstile(SEARCHES_ASIDE, context.searchesAside);
+        this.searchesAside = new FairSemaphore(SEARCHES_ASIDE, context.searchesAside);
         this.store = store;
         this.isSpread = store.part().buffers().stream().anyMatch(buffer -> buffer.writerShard() != buffer.readerShard())
                 || store.part().fragments().stream()
                         .anyMatch(fragment -> !fragment.cuts().isEmpty());
         this.tracers = new Tracers(store.location().origin(), store.steps());
-        this.whereabouts = new Whereabouts(store);
+        this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
         this.revisions = new Revisions(this);
         Effect.Locate own = store.location();
@@ -142,7 +142,7 @@ public final class LivePart {
     }
 
     public void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {
-        context.links.send(whereabouts.shardOf(neighbour), whereabouts.address(message, neighbour), urgency);
+        context.links.send(partLocations.shardOf(neighbour), partLocations.address(message, neighbour), urgency);
     }
 
     /** To be called in the turn of the steps, so that a later leader goes on from the right number. */

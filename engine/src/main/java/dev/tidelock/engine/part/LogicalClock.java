@@ -52,7 +52,7 @@ public final class LogicalClock {
         this.firstTicket = context.ticket();
         this.report = new Chore(
                 context.reporting::add,
-                () -> part.whereabouts.neighbours().forEach(neighbour -> tell(neighbour, false)));
+                () -> part.partLocations.neighbours().forEach(neighbour -> tell(neighbour, false)));
         this.latestStamp = part.store.ends().stream()
                 .flatMap(end -> end.ledgers().stream())
                 .flatMap(ledger -> ledger.savedPlace().stream())
@@ -89,7 +89,7 @@ public final class LogicalClock {
     /** A request that came after all those whose places were restored, here or at another part, was sent at that ticket. */
     public void noteUnplaced(long sentTicket) {
         keepRestoredAheadOf(sentTicket);
-        if (!heard.containsAll(part.whereabouts.neighbours())) {
+        if (!heard.containsAll(part.partLocations.neighbours())) {
             unplacedTicket = Math.min(unplacedTicket, sentTicket);
         }
     }
@@ -132,7 +132,7 @@ public final class LogicalClock {
             keepRestoredAheadOf(unplacedTicket);
             report.schedule();
         }
-        if (heard.add(neighbour) && heard.containsAll(part.whereabouts.neighbours())) {
+        if (heard.add(neighbour) && heard.containsAll(part.partLocations.neighbours())) {
             // What is restored from now on may have come after it.
             unplacedTicket = Long.MAX_VALUE;
         }

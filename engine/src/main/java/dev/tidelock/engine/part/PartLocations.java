@@ -14,11 +14,11 @@ import java.util.stream.Stream;
  * Translates between the names of a connector's parts and the shards that run them now. A part's name is its
  * <i>origin</i>, the shard on which it was deployed. Cuts, buffers, routes and rounds have only such names.
  */
-public final class Whereabouts {
+public final class PartLocations {
     private final PartStore store;
     private final Set<Integer> neighbours = new TreeSet<>();
 
-    public Whereabouts(PartStore store) {
+    public PartLocations(PartStore store) {
         this.store = store;
         store.part().fragments().forEach(fragment -> fragment.cuts().forEach(cut -> neighbours.add(cut.neighbour())));
         for (Buffer buffer : store.part().buffers()) {

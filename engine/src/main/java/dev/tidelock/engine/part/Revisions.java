@@ -48,7 +48,7 @@ public final class Revisions {
         this.part = part;
         context = part.context;
         raise = new Chore(
-                context.reporting::add, () -> part.whereabouts.neighbours().forEach(this::raise));
+                context.reporting::add, () -> part.partLocations.neighbours().forEach(this::raise));
         raiseFromNanos = part.isSpread ? context.nowNanos : Long.MAX_VALUE;
     }
 

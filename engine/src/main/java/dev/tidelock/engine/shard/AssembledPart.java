@@ -183,13 +183,13 @@ final class AssembledPart {
     }
 
     void noteStopped(int shard) {
-        live.whereabouts.neighboursAt(shard).forEach(buffers::cancelCredit);
+        live.partLocations.neighboursAt(shard).forEach(buffers::cancelCredit);
     }
 
     /** That shard lacks its part of the connector. */
     void noteLost(int shard) {
         noteStopped(shard);
-        gone.addAll(live.whereabouts.neighboursAt(shard));
+        gone.addAll(live.partLocations.neighboursAt(shard));
     }
 
     /** Whether a neighbour has shown that this part was rolled back, or may be about to. */
@@ -197,11 +197,11 @@ final class AssembledPart {
         return live.revisions.hasEvidence()
                 || (live.isRunning()
                         && !asleep
-                        && live.whereabouts.neighbours().stream()
+                        && live.partLocations.neighbours().stream()
                                 .filter(neighbour ->
                                         !live.revisions.agreesWith(neighbour) || !buffers.haveHeard(neighbour))
                                 .anyMatch(neighbour -> !gone.contains(neighbour)
-                                        && mayAnswer.test(live.whereabouts.shardOf(neighbour))));
+                                        && mayAnswer.test(live.partLocations.shardOf(neighbour))));
     }
 
     void lose(int neighbour) {
@@ -215,7 +215,10 @@ final class AssembledPart {
             region.commit().receive(message.getPrepare());
         } else if (message.hasNotice() && region != null) {
             region.commit().receive(message.getNotice());
-        } else if (!asleep && !message.hasPrepare() && !message.hasNotice() && live.whereabouts.isAddressee(message)) {
+        } else if (!asleep
+                && !message.hasPrepare()
+                && !message.hasNotice()
+                && live.partLocations.isAddressee(message)) {
             hear(peer, message);
         }
     }

@@ -31,7 +31,7 @@ import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.move.Moves;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.part.Whereabouts;
+import dev.tidelock.engine.part.PartLocations;
 import dev.tidelock.engine.port.ClosedSession;
 import dev.tidelock.engine.port.ParkedSessions;
 import dev.tidelock.engine.port.PortEnd;
@@ -124,7 +124,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void linkUp(int peer) {
-        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::greet));
+        alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::greet));
         moves.linkChanged(peer);
     }
 
@@ -137,7 +137,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void linkStaysDown(int peer) {
-        alive().forEach(part -> part.live.whereabouts.neighboursAt(peer).forEach(part::lose));
+        alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::lose));
     }
 
     /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */
@@ -204,7 +204,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void start(PartStore store) {
         AssembledPart part = add(store);
         keepLinks();
-        part.live.whereabouts.neighbours().forEach(part::greet);
+        part.live.partLocations.neighbours().forEach(part::greet);
         parked.release(part.live.deployment());
     }
 
@@ -234,7 +234,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void keepLinks() {
         Set<Integer> peers = new TreeSet<>();
         moves.peers().forEach(peers::add);
-        alive().forEach(part -> part.live.whereabouts.peers().forEach(peers::add));
+        alive().forEach(part -> part.live.partLocations.peers().forEach(peers::add));
         peers.remove(context.shard());
         context.links.keep(peers, context.nowNanos);
     }
@@ -445,13 +445,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             answer.accept(new Explanation(
                     -1, List.of(new Explanation.Cause(Explanation.Kind.STRUCTURE, context.shard(), cause))));
         } else {
-            Whereabouts whereabouts = part.live.whereabouts;
+            PartLocations partLocations = part.live.partLocations;
             Inspection.why(
                     part.region(region),
-                    whereabouts.originAt(shard),
+                    partLocations.originAt(shard),
                     kind,
                     name,
-                    found -> answer.accept(found.withShards(whereabouts::shardOf)));
+                    found -> answer.accept(found.withShards(partLocations::shardOf)));
         }
     }
 

@@ -2,7 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tidelock.automaton.Ends;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.LiveEnd;

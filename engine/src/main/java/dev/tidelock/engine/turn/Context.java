@@ -31,7 +31,7 @@ public final class Context {
     public final Quota cancellations = new Quota(this);
 
     /** For each part's searches aside beyond its first. */
-    public final Turnstile.Pool searchesAside = new Turnstile.Pool(16);
+    public final FairSemaphore.Pool searchesAside = new FairSemaphore.Pool(16);
 
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
     public final Deque<Runnable> sweeping = new ArrayDeque<>();

@@ -7,7 +7,7 @@ import java.util.SequencedSet;
  * Lets only a few in at a time, in the order in which they asked. One place is its own, so that it never waits for another
  * turnstile, and it borrows the rest.
  */
-public final class Turnstile {
+public final class FairSemaphore {
     /** The places that several turnstiles share. */
     public static final class Pool {
         private int free;
@@ -22,7 +22,7 @@ public final class Turnstile {
     private Pool pool;
     private int taken;
 
-    public Turnstile(int places, Pool pool) {
+    public FairSemaphore(int places, Pool pool) {
         this.places = places;
         this.pool = pool;
     }

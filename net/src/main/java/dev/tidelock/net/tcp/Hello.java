@@ -31,7 +31,7 @@ record Hello(
     static final long ONLY_ASKING = -1;
 
     /** On this a server names a cluster that it has learned since its hello. */
-    static final int AMENDMENT_CHANNEL = Scouts.CHANNEL - 1;
+    static final int AMENDMENT_CHANNEL = RelayFinder.CHANNEL - 1;
 
     private static final int MAGIC = 0x544c4b50;
     private static final int VERSION = 5;

@@ -45,7 +45,7 @@ public final class NettyTransport implements Transport {
     private final String address;
     private final ServerLoop loop;
     final ChannelGroup channels;
-    final Scouts scouts;
+    final RelayFinder relayFinder;
     private final Dialler dialler;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
@@ -68,8 +68,8 @@ public final class NettyTransport implements Transport {
         levels = options.levels();
         MutualTls tls = options.tls() == null ? null : MutualTls.load(options.tls());
         dialler = new Dialler(options, tls);
-        scouts = new Scouts(serverId, peers);
-        messageHandlers.put(Scouts.CHANNEL, scouts::hear);
+        relayFinder = new RelayFinder(serverId, peers);
+        messageHandlers.put(RelayFinder.CHANNEL, relayFinder::hear);
         this.loop = loop;
         clock = loop.wakingClock();
         stopTicking = clock.onTick(this::tick);
@@ -205,7 +205,7 @@ public final class NettyTransport implements Transport {
 
     @Override
     public long suspectedFromNanos(String serverId) {
-        return peer(serverId).vitals.suspectedFromNanos();
+        return peer(serverId).peerLiveness.suspectedFromNanos();
     }
 
     @Override
@@ -257,7 +257,9 @@ public final class NettyTransport implements Transport {
 
     Peer peer(String id) {
         Peer known = peers.get(id);
-        return known != null ? known : peers.computeIfAbsent(id, _ -> new Peer(this, id, new Vitals(clock, stalls)));
+        return known != null
+                ? known
+                : peers.computeIfAbsent(id, _ -> new Peer(this, id, new PeerLiveness(clock, stalls)));
     }
 
     void dial(String address, Connection connection) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * message is ever on a connection that loses a race. Each hello counts its sender's losses, which tells a connection
  * that replaces the present one from one that crossed it or is older.
  *
- * <p>When a dial fails, {@link Scouts} look for a server that reaches both sides. The connection then goes through that
+ * <p>When a dial fails, {@link RelayFinder} look for a server that reaches both sides. The connection then goes through that
  * one, until the peer answers at its own address again.
  */
 final class Peer {
@@ -36,7 +36,7 @@ final class Peer {
     private static final Duration TRY_DIRECT_EVERY = Duration.ofMillis(PeerConnection.DIAL_TIMEOUT_MILLIS);
 
     final String id;
-    final Vitals vitals;
+    final PeerLiveness peerLiveness;
     private final NettyTransport transport;
     private final boolean choosing;
     private final Queue<Frame> submitted = new ConcurrentLinkedQueue<>();
@@ -66,10 +66,10 @@ final class Peer {
     private boolean reportedLost;
     private @Nullable String reportedNamesake;
 
-    Peer(NettyTransport transport, String id, Vitals vitals) {
+    Peer(NettyTransport transport, String id, PeerLiveness peerLiveness) {
         this.transport = transport;
         this.id = id;
-        this.vitals = vitals;
+        this.peerLiveness = peerLiveness;
         choosing = transport.serverId().compareTo(id) < 0;
     }
 
@@ -113,7 +113,7 @@ final class Peer {
                 lose("it does not keep up");
             }
             outbox.add(frame);
-            wanted |= frame.channel() != Scouts.CHANNEL;
+            wanted |= frame.channel() != RelayFinder.CHANNEL;
         }
         if (adopted != null) {
             write(adopted);
@@ -127,10 +127,10 @@ final class Peer {
     private void write(PeerConnection connection) {
         if (outbox.waitingBytes() > 0) {
             connection.write(outbox);
-            vitals.sent(true);
-        } else if (choiceUntold || vitals.isReceiptDue()) {
+            peerLiveness.sent(true);
+        } else if (choiceUntold || peerLiveness.isReceiptDue()) {
             connection.writeReceipt();
-            vitals.sent(false);
+            peerLiveness.sent(false);
         }
         choiceUntold = false;
     }
@@ -166,7 +166,7 @@ final class Peer {
         if (wanted && now >= nextSeekNanos) {
             wanted = false;
             nextSeekNanos = now + SEEK_EVERY_NANOS;
-            transport.scouts.seek(id);
+            transport.relayFinder.seek(id);
         }
     }
 
@@ -195,13 +195,13 @@ final class Peer {
     }
 
     void tick() {
-        vitals.tick();
+        peerLiveness.tick();
         if (adopted != null && adopted.isRelayed()) {
             tryDirect(adopted);
         }
-        if (vitals.hasFallenSilent()) {
+        if (peerLiveness.hasFallenSilent()) {
             lose("the connection fell silent");
-        } else if (vitals.isReceiptDue() || outbox.waitingBytes() > 0) {
+        } else if (peerLiveness.isReceiptDue() || outbox.waitingBytes() > 0) {
             flushSoon();
         }
     }
@@ -232,14 +232,14 @@ final class Peer {
             refuseNamesake(hello);
             adopt(connection, hello);
         }
-        vitals.heard(needsAnswer);
+        peerLiveness.heard(needsAnswer);
     }
 
     /** Refuses a second server with this id while the first is heard, unless the address book prefers the second. */
     private void refuseNamesake(Hello hello) throws IOException {
         String incumbent = id.equals(transport.serverId())
                 ? transport.address()
-                : known != null && vitals.wasHeardWithin(IN_USE_NANOS) ? known.address() : null;
+                : known != null && peerLiveness.wasHeardWithin(IN_USE_NANOS) ? known.address() : null;
         String address = hello.address();
         if (incumbent != null && !address.equals(incumbent) && !address.equals(bookAddress)) {
             if (!address.equals(reportedNamesake)) {
@@ -262,7 +262,7 @@ final class Peer {
         adoptedNanos = transport.loop().nowNanos();
         known = hello;
         connection.establish();
-        vitals.heard(false);
+        peerLiveness.heard(false);
         if (reportedLost) {
             reportedLost = false;
             LOG.info("Reached server {}", id);
@@ -288,7 +288,7 @@ final class Peer {
         }
         losses++;
         outbox.clear();
-        vitals.lost();
+        peerLiveness.lost();
         nextDialNanos = transport.nextTickNanos();
         if (!reportedLost && !transport.isClosed()) {
             reportedLost = true;

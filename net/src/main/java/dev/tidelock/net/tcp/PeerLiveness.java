@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * The failure detector's view of one peer. Any bytes are a sign of life, and each side answers messages with some bytes
  * within a tick and a half: with a receipt, if it has nothing else to say. The loop owns all but what is volatile.
  */
-final class Vitals {
+final class PeerLiveness {
     private static final long BASE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RECEIPT_AFTER_NANOS = WakingClock.TICK_NANOS / 2;
     private static final long LATEST_RECEIPT_NANOS = RECEIPT_AFTER_NANOS + WakingClock.TICK_NANOS;
@@ -25,7 +25,7 @@ final class Vitals {
     private long awaitingSinceNanos = NONE;
     private long longestWaitNanos;
 
-    Vitals(WakingClock clock, Stalls ownStalls) {
+    PeerLiveness(WakingClock clock, Stalls ownStalls) {
         this.clock = clock;
         this.ownStalls = ownStalls;
         peersStalls = new Stalls(clock::now);

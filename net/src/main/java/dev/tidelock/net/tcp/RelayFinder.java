@@ -13,7 +13,7 @@ import java.util.Map;
  * Finds a third server through which to reach one that cannot be dialled. A scout goes there and back by way of the
  * third, so a server that is down costs a few small messages, and no {@link Relay}. It belongs to the loop.
  */
-final class Scouts {
+final class RelayFinder {
     static final int CHANNEL = Frame.CHANNELS - 1;
 
     private static final int SENT_AT_ONCE = 3;
@@ -36,7 +36,7 @@ final class Scouts {
     private final String self;
     private final Map<String, Peer> peers;
 
-    Scouts(String self, Map<String, Peer> peers) {
+    RelayFinder(String self, Map<String, Peer> peers) {
         this.self = self;
         this.peers = peers;
     }

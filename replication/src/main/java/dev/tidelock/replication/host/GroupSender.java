@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Sends one group's messages, each on the channel that suits it. */
-final class Post {
+final class GroupSender {
     /** Votes, questions and replies to appends, which must not queue behind records. */
     private static final int CONTROL_CHANNEL = Transport.APPLICATION_CHANNELS;
 
@@ -25,7 +25,7 @@ final class Post {
     private final Consumer<Message> ownWitness;
 
     /** @param ownWitness gets what is sent to this server itself */
-    Post(Messenger messenger, String groupId, int groupNumber, Consumer<Message> ownWitness) {
+    GroupSender(Messenger messenger, String groupId, int groupNumber, Consumer<Message> ownWitness) {
         this.ownWitness = ownWitness;
         this.messenger = messenger;
         this.groupId = groupId;

@@ -29,7 +29,7 @@ final class LogIo {
     LogIo(Run run) {
         this.run = run;
         log = run.storage.log();
-        reader = run.setting.surroundings.workers().get();
+        reader = run.setting.environment.workers().get();
     }
 
     void write(Write write) {

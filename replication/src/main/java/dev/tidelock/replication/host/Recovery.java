@@ -28,7 +28,7 @@ record Recovery(Storage storage, Stored stored) {
      */
     static Recovery open(Setting setting, boolean repair, boolean forced, boolean failedBefore, boolean stray)
             throws IOException {
-        Disk disk = setting.surroundings.disk();
+        Disk disk = setting.environment.disk();
         if (failedBefore
                 && disk.kind(setting.directory) != Disk.Kind.NOTHING
                 && disk.freeBytes(setting.directory) < FREE_BYTES_TO_RESUME) {
@@ -45,7 +45,7 @@ record Recovery(Storage storage, Stored stored) {
         }
         long segmentBytes = Math.min(MAX_SEGMENT_BYTES, setting.options.snapshotAfterBytes() / 4);
         var stored = new Stored();
-        var options = new Storage.Options(segmentBytes, repair, setting.surroundings.random());
+        var options = new Storage.Options(segmentBytes, repair, setting.environment.random());
         Storage storage = Storage.open(disk, setting.directory, options, stored::add);
         try (SnapshotFile snapshot = storage.snapshots().openLatest()) {
             if (snapshot != null) {

@@ -200,7 +200,7 @@ public final class Replica implements Group {
         if (present != null) {
             present.receive(from, message);
         } else {
-            setting.post.decline(from, message, "its copy is waiting for " + idle.waitingFor());
+            setting.groupSender.decline(from, message, "its copy is waiting for " + idle.waitingFor());
         }
     }
 

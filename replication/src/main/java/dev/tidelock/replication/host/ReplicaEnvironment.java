@@ -17,13 +17,13 @@ import java.util.random.RandomGenerator;
  * @param workers each gives a new sequence of tasks, which run beside the loop and may block
  * @param random safe from any thread, and unpredictable to clients
  */
-public record Surroundings(
+public record ReplicaEnvironment(
         Messenger messenger, Disk disk, Supplier<Executor> workers, RandomGenerator random, Witnesses witnesses) {
     /** There are only as many threads as have lately been busy at once. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("disk", true));
 
-    public static Surroundings real(Messenger messenger, Disk disk, Witnesses witnesses) {
-        return new Surroundings(
+    public static ReplicaEnvironment real(Messenger messenger, Disk disk, Witnesses witnesses) {
+        return new ReplicaEnvironment(
                 messenger, disk, () -> MoreExecutors.newSequentialExecutor(THREADS), new SecureRandom(), witnesses);
     }
 }

@@ -29,7 +29,7 @@ import java.util.regex.Pattern;
 public final class Replicas implements Replication {
     private static final Pattern GROUP_ID = Pattern.compile("[a-zA-Z][a-zA-Z0-9_-]{0,99}");
 
-    private final Surroundings surroundings;
+    private final ReplicaEnvironment environment;
     private final OwnWitness ownWitness;
     private final Disk disk;
     private final Path directory;
@@ -45,16 +45,16 @@ public final class Replicas implements Replication {
     private int started;
     private boolean closed;
 
-    public Replicas(Surroundings surroundings, Path directory, ReplicationOptions options, MachineMemory memory)
+    public Replicas(ReplicaEnvironment environment, Path directory, ReplicationOptions options, MachineMemory memory)
             throws IOException {
-        this.surroundings = surroundings;
+        this.environment = environment;
         this.ownWitness = new OwnWitness(memory);
-        this.disk = surroundings.disk();
+        this.disk = environment.disk();
         this.directory = directory;
         this.options = options;
         disk.ensureDirectory(directory);
-        Post.channels().forEach(channel -> surroundings.messenger().onMessage(channel, this::route));
-        surroundings.messenger().onPeerLost(_ -> running.values().forEach(Replica::tick));
+        GroupSender.channels().forEach(channel -> environment.messenger().onMessage(channel, this::route));
+        environment.messenger().onPeerLost(_ -> running.values().forEach(Replica::tick));
     }
 
     private void route(String from, byte[] bytes) {
@@ -74,9 +74,9 @@ public final class Replicas implements Replication {
 
     private void witness(String from, String groupId, Message message) {
         Custody custody = witnessed.computeIfAbsent(
-                groupId, _ -> new Custody(surroundings.random()::nextLong, post(groupId)::send));
+                groupId, _ -> new Custody(environment.random()::nextLong, post(groupId)::send));
         if (!(message instanceof Message.Lodge lodge)
-                || lodge.promise().witness().equals(surroundings.messenger().serverId())) {
+                || lodge.promise().witness().equals(environment.messenger().serverId())) {
             custody.hear(from, message);
         }
         if (custody.isEmpty()) {
@@ -84,25 +84,25 @@ public final class Replicas implements Replication {
         }
     }
 
-    private Post post(String groupId) {
+    private GroupSender post(String groupId) {
         return post(groupId, 0);
     }
 
-    private Post post(String groupId, int groupNumber) {
-        return new Post(
-                surroundings.messenger(),
+    private GroupSender post(String groupId, int groupNumber) {
+        return new GroupSender(
+                environment.messenger(),
                 groupId,
                 groupNumber,
                 message -> ownWitness
                         .answer(groupId, message)
                         .ifPresent(answer ->
-                                surroundings.messenger().loop().execute(() -> hearOwnWitness(groupId, answer))));
+                                environment.messenger().loop().execute(() -> hearOwnWitness(groupId, answer))));
     }
 
     private void hearOwnWitness(String groupId, Message answer) {
         Replica replica = running.get(groupId);
         if (replica != null) {
-            replica.receive(surroundings.messenger().serverId(), answer);
+            replica.receive(environment.messenger().serverId(), answer);
         }
     }
 
@@ -132,9 +132,9 @@ public final class Replicas implements Replication {
         checkArgument(!members.isEmpty(), "a group needs members");
         checkState(!closed, "replication is closed");
         checkState(!running.containsKey(groupId), "%s is already running", groupId);
-        Post post = post(groupId, started++);
+        GroupSender groupSender = post(groupId, started++);
         var replica = new Replica(
-                new Setting(surroundings, post, folder, options, machine, hadRecords, () -> clusterId),
+                new Setting(environment, groupSender, folder, options, machine, hadRecords, () -> clusterId),
                 members.stream().distinct().toList(),
                 stopped -> running.remove(groupId, stopped));
         running.put(groupId, replica);

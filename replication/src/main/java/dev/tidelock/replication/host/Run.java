@@ -235,17 +235,17 @@ final class Run implements Host {
 
     @Override
     public long randomLong() {
-        return setting.surroundings.random().nextLong();
+        return setting.environment.random().nextLong();
     }
 
     @Override
     public long suspectedFromNanos(String server) {
-        return setting.surroundings.messenger().suspectedFromNanos(server);
+        return setting.environment.messenger().suspectedFromNanos(server);
     }
 
     @Override
     public void send(String to, Message message) {
-        setting.post.send(to, message);
+        setting.groupSender.send(to, message);
     }
 
     @Override
@@ -280,7 +280,7 @@ final class Run implements Host {
 
     @Override
     public List<String> witnesses(String partner, String third) {
-        return setting.surroundings.witnesses().beside(partner, third);
+        return setting.environment.witnesses().beside(partner, third);
     }
 
     @Override

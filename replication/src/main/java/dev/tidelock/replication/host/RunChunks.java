@@ -35,7 +35,7 @@ final class RunChunks implements Chunks {
     RunChunks(Run run) {
         this.run = run;
         store = run.storage.chunks();
-        writers = Iterators.cycle(Stream.generate(run.setting.surroundings.workers())
+        writers = Iterators.cycle(Stream.generate(run.setting.environment.workers())
                 .limit(WRITERS)
                 .toList());
     }

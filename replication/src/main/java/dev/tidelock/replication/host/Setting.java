@@ -10,11 +10,11 @@ import java.util.function.Supplier;
 
 /** What stays the same over a copy's {@linkplain Run runs}. */
 final class Setting {
-    final Surroundings surroundings;
+    final ReplicaEnvironment environment;
     final Loop loop;
     final String self;
     final String groupId;
-    final Post post;
+    final GroupSender groupSender;
     final Path directory;
     final ReplicationOptions options;
     final StateMachine machine;
@@ -33,24 +33,24 @@ final class Setting {
     volatile boolean shortOfSpace;
 
     Setting(
-            Surroundings surroundings,
-            Post post,
+            ReplicaEnvironment environment,
+            GroupSender groupSender,
             Path directory,
             ReplicationOptions options,
             StateMachine machine,
             BooleanSupplier hadRecords,
             Supplier<String> clusterId) {
-        this.surroundings = surroundings;
-        this.post = post;
+        this.environment = environment;
+        this.groupSender = groupSender;
         this.directory = directory;
         this.options = options;
         this.machine = machine;
         this.hadRecords = hadRecords;
         this.clusterId = clusterId;
-        loop = surroundings.messenger().loop();
-        self = surroundings.messenger().serverId();
-        groupId = post.groupId;
+        loop = environment.messenger().loop();
+        self = environment.messenger().serverId();
+        groupId = groupSender.groupId;
         machineStrand = loop.strand();
-        writer = surroundings.workers().get();
+        writer = environment.workers().get();
     }
 }

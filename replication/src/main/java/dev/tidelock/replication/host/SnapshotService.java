@@ -27,7 +27,7 @@ final class SnapshotService {
 
     SnapshotService(Run run) {
         this.run = run;
-        reader = run.setting.surroundings.workers().get();
+        reader = run.setting.environment.workers().get();
     }
 
     void serve(String to, Message.Fetch request) {

@@ -43,10 +43,10 @@ final class Snapshots {
     Snapshots(Run run) {
         this.run = run;
         store = run.storage.snapshots();
-        writer = run.setting.surroundings.workers().get();
+        writer = run.setting.environment.workers().get();
         fetch = new SnapshotFetch(run, writer);
         service = new SnapshotService(run);
-        earliness = run.setting.surroundings.random().nextDouble(0.75, 1);
+        earliness = run.setting.environment.random().nextDouble(0.75, 1);
     }
 
     void count(Entry delivered) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses every change after one has failed, since the next sync would succeed and vouch for what was dropped. */
-final class Fuse {
+final class FailStop {
     private boolean blown;
     private @Nullable IOException cause;
 

@@ -30,7 +30,7 @@ public final class Log implements Closeable {
     private final long segmentBytes;
     private final RandomGenerator salts;
     private final Outline outline;
-    private final Fuse fuse = new Fuse();
+    private final FailStop failStop = new FailStop();
     private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final ByteBuffer staging = ByteBuffer.allocateDirect(Blocks.TRANSFER_BYTES);
 
@@ -109,7 +109,7 @@ public final class Log implements Closeable {
 
     /** Appends consecutive entries, with one fsync. */
     public void append(List<Entry> entries) throws IOException {
-        fuse.guard(() -> {
+        failStop.guard(() -> {
             checkArgument(entries.getFirst().index() == nextIndex, "the next entry must be %s", nextIndex);
             Map.Entry<Long, Segment> last = segments.lastEntry();
             Segment segment = last == null || last.getValue().end() >= segmentBytes ? startSegment() : last.getValue();
@@ -126,7 +126,7 @@ public final class Log implements Closeable {
 
     /** With a second fsync, makes sure that damage to the last entries cannot pass for a torn write after a power cut. */
     public void seal() throws IOException {
-        fuse.guard(outline::sync);
+        failStop.guard(outline::sync);
     }
 
     private Segment startSegment() throws IOException {
@@ -175,7 +175,7 @@ public final class Log implements Closeable {
     }
 
     private void deleteSpares(int kept) throws IOException {
-        fuse.guard(() -> {
+        failStop.guard(() -> {
             while (obsoleteSegments() > kept) {
                 disk.delete(detach(segments.firstEntry().getValue()));
             }
@@ -184,7 +184,7 @@ public final class Log implements Closeable {
 
     /** Drops the entries from an index on: the newest first, so that a crash leaves no gap. */
     public void keepBefore(long index) throws IOException {
-        fuse.guard(() -> cut(index));
+        failStop.guard(() -> cut(index));
     }
 
     private void cut(long index) throws IOException {
@@ -211,8 +211,8 @@ public final class Log implements Closeable {
         try (Closer closer = Closer.create()) {
             closer.register(outline);
             segments.values().forEach(closer::register);
-            if (!fuse.isBlown()) {
-                fuse.guard(this::saveOutline);
+            if (!failStop.isBlown()) {
+                failStop.guard(this::saveOutline);
             }
         }
     }

@@ -15,7 +15,7 @@ final class Register implements Closeable {
 
     private final Disk.File file;
     private final int magic;
-    private final Fuse fuse = new Fuse();
+    private final FailStop failStop = new FailStop();
     private long changes;
 
     /** Gives the reader the stored value, if there is one. The caller syncs the directory. */
@@ -44,7 +44,7 @@ final class Register implements Closeable {
 
     /** Durable on return. After a failure, it fails until the file is opened again. */
     void save(ByteBuffer value) throws IOException {
-        fuse.guard(() -> write(changes + 1, value));
+        failStop.guard(() -> write(changes + 1, value));
         changes++;
     }
 

@@ -155,7 +155,7 @@ public final class SnapshotStore implements Closeable {
         private final long index;
         private final byte[] label;
         private final Disk.File file;
-        private final Fuse fuse = new Fuse();
+        private final FailStop failStop = new FailStop();
         private long size;
 
         private Draft(long index, byte[] label, Disk.File file) {
@@ -168,7 +168,7 @@ public final class SnapshotStore implements Closeable {
         public void append(ByteBuffer piece) throws IOException {
             long position = size;
             size += piece.remaining();
-            fuse.guard(() -> file.write(position, piece));
+            failStop.guard(() -> file.write(position, piece));
         }
 
         /** Makes it the latest snapshot, durably, unless it has arrived {@linkplain DamagedException damaged}. */
@@ -178,7 +178,7 @@ public final class SnapshotStore implements Closeable {
         }
 
         private void publish() throws IOException {
-            fuse.guard(() -> {
+            failStop.guard(() -> {
                 file.sync();
                 adopt(index, label);
             });

@@ -26,8 +26,8 @@ import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.Grants;
-import dev.tidelock.server.security.Pass;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -128,7 +128,7 @@ public final class AdminApi implements AutoCloseable {
     }
 
     /** {@code sent} is what came beside the JSON, whose own {@code id} and {@code ifVersion} go before it. */
-    public CompletableFuture<ByteString> call(String name, ByteString json, Pass pass, AdminCall sent) {
+    public CompletableFuture<ByteString> call(String name, ByteString json, AccessGrant accessGrant, AdminCall sent) {
         return offThread(() -> {
             Method<?> method = methods.get(name);
             if (method == null) {
@@ -142,20 +142,20 @@ public final class AdminApi implements AutoCloseable {
                 try (var lease = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.READ_DEPLOY, json.size())) {
                     lease.resize(bytes);
                     // The rest is garbage once it has been read.
-                    return method.call(json, sent, pass.grants(), cluster, () -> lease.resize(bytes / 3));
+                    return method.call(json, sent, accessGrant.grants(), cluster, () -> lease.resize(bytes / 3));
                 }
             }
             if (json.size() > requestBytes(name)) {
                 throw Failure.TOO_LARGE.because("this request may have at most " + requestBytes(name) + " bytes");
             }
-            return method.call(json, sent, pass.grants(), cluster, () -> {});
+            return method.call(json, sent, accessGrant.grants(), cluster, () -> {});
         });
     }
 
     /** Tells the listener, on any thread, of a connector's steps. The result gives the means to stop. */
-    CompletableFuture<Runnable> trace(Trace trace, Pass pass, Consumer<Trace.Step> listener) {
+    CompletableFuture<Runnable> trace(Trace trace, AccessGrant accessGrant, Consumer<Trace.Step> listener) {
         return offThread(() -> {
-            requireAdmin(pass.grants(), trace.connector());
+            requireAdmin(accessGrant.grants(), trace.connector());
             return cluster.trace(trace, listener);
         });
     }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.Json;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -22,7 +22,7 @@ public final class TraceFeed {
         void failed(ApiException cause);
     }
 
-    private final Pass pass;
+    private final AccessGrant accessGrant;
     private final Reader reader;
     private final CompletableFuture<Runnable> subscription;
     private long skipped;
@@ -30,10 +30,10 @@ public final class TraceFeed {
     private boolean stopped;
 
     /** Starts the feed. It must be made and stopped on {@code thread}. */
-    public TraceFeed(AdminApi admin, Trace request, Pass pass, Executor thread, Reader reader) {
-        this.pass = pass;
+    public TraceFeed(AdminApi admin, Trace request, AccessGrant accessGrant, Executor thread, Reader reader) {
+        this.accessGrant = accessGrant;
         this.reader = reader;
-        subscription = admin.trace(request, pass, step -> thread.execute(() -> relay(step)));
+        subscription = admin.trace(request, accessGrant, step -> thread.execute(() -> relay(step)));
         var _ = subscription.whenCompleteAsync(
                 (_, thrown) -> {
                     if (thrown == null) {
@@ -70,7 +70,7 @@ public final class TraceFeed {
             return;
         }
         try {
-            var _ = pass.grants();
+            var _ = accessGrant.grants();
             reader.step(
                     Json.write(new Trace.Step(step.step(), step.negotiated(), step.server(), step.uses(), skipped)));
             skipped = 0;

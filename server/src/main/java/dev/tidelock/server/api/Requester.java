@@ -7,7 +7,7 @@ import io.netty.util.concurrent.EventExecutor;
  *
  * @param room for a large answer; the connection releases it once that is written
  */
-public record Asker(EventExecutor thread, AnswerClaim room) {
+public record Requester(EventExecutor thread, AnswerClaim room) {
     /** An answer up to this size needs no room, as it costs no more than its connection. */
     public static final int SMALL_ANSWER_BYTES = 16 << 10;
 }

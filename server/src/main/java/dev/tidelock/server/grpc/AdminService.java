@@ -14,8 +14,8 @@ import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
-import dev.tidelock.server.security.Gatekeeper;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
+import dev.tidelock.server.security.Authenticator;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
@@ -32,7 +32,7 @@ import org.apache.commons.lang3.StringUtils;
 
 /** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
 final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
-    private static final Context.Key<Pass> PASS = Context.key("pass");
+    private static final Context.Key<AccessGrant> PASS = Context.key("pass");
     private static final Context.Key<String> AGENT = Context.key("agent");
     private static final Metadata.Key<String> USER_AGENT =
             Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
@@ -41,12 +41,12 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     private static final int MESSAGE_LENGTH = 2000;
 
     private final AdminApi admin;
-    private final Gatekeeper gatekeeper;
+    private final Authenticator authenticator;
     private final Network network;
 
-    AdminService(AdminApi admin, Gatekeeper gatekeeper, Network network) {
+    AdminService(AdminApi admin, Authenticator authenticator, Network network) {
         this.admin = admin;
-        this.gatekeeper = gatekeeper;
+        this.authenticator = authenticator;
         this.network = network;
     }
 
@@ -66,9 +66,9 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         try {
-            Pass pass = gatekeeper.admit(headers.get(GrpcServer.AUTHORIZATION));
+            AccessGrant accessGrant = authenticator.admit(headers.get(GrpcServer.AUTHORIZATION));
             return Contexts.interceptCall(
-                    Context.current().withValues(PASS, pass, AGENT, String.valueOf(headers.get(USER_AGENT))),
+                    Context.current().withValues(PASS, accessGrant, AGENT, String.valueOf(headers.get(USER_AGENT))),
                     call,
                     headers,
                     next);

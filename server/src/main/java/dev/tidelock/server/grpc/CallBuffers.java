@@ -98,7 +98,7 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
     }
 
     /** For the call that is starting on this thread. */
-    Carrier carrier(ServerCall<?, ?> call) {
+    StreamTransport carrier(ServerCall<?, ?> call) {
         CallWatch watch = CallWatch.current();
         Client client = clientOf(call);
         var room = new AnswerClaim(
@@ -106,7 +106,8 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
                 client == null ? new Outlet() : client.outlet(),
                 watch.seat()::isWindowShut,
                 () -> shed(watch));
-        return new Carrier(new Unsent(plan.answers, () -> shed(watch)), room, watch::onSlowUpload, watch::ending);
+        return new StreamTransport(
+                new Unsent(plan.answers, () -> shed(watch)), room, watch::onSlowUpload, watch::ending);
     }
 
     private @Nullable Client clientOf(ServerCall<?, ?> call) {

@@ -8,10 +8,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /** Notes that clients' bytes arrive, even for streams that are paused. It handles a listening socket, and all that it accepts. */
 @ChannelHandler.Sharable
-final class Visits extends ChannelInboundHandlerAdapter {
+final class ClientActivity extends ChannelInboundHandlerAdapter {
     private final ClientContact contact;
 
-    Visits(ClientContact contact) {
+    ClientActivity(ClientContact contact) {
         this.contact = contact;
     }
 

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.client.proto.Request;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
@@ -14,8 +14,8 @@ import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
 import dev.tidelock.server.relief.Relief;
+import dev.tidelock.server.security.Authenticator;
 import dev.tidelock.server.security.CertificateWatch;
-import dev.tidelock.server.security.Gatekeeper;
 import dev.tidelock.server.security.Token;
 import dev.tidelock.server.tunnel.Tunnels;
 import io.grpc.Codec;
@@ -71,7 +71,7 @@ public final class GrpcServer implements Closeable {
     private interface Streams {
         PortStream start(
                 ServerCall<Request, PortResponse> call,
-                Carrier carrier,
+                StreamTransport streamTransport,
                 @Nullable String authorization,
                 Runnable requireSeat);
     }
@@ -86,10 +86,10 @@ public final class GrpcServer implements Closeable {
             InetSocketAddress address,
             @Nullable CertificateWatch certificate,
             Network network,
-            Gatekeeper gatekeeper,
+            Authenticator authenticator,
             Ports ports,
             Relief relief,
-            Audience audience,
+            ClientLocator clientLocator,
             Tunnels tunnels,
             AdminApi admin,
             Metrics metrics,
@@ -97,25 +97,25 @@ public final class GrpcServer implements Closeable {
             throws IOException {
         MemoryPlan plan = MemoryPlan.OF_PROCESS;
         var buffers = new CallBuffers(plan, metrics);
-        var roundTrips = new RoundTrips(audience);
-        Streams streams = (call, carrier, authorization, requireSeat) -> {
+        var roundTrips = new RoundTrips(clientLocator);
+        Streams streams = (call, streamTransport, authorization, requireSeat) -> {
             var stream = new PortStream(
                     call,
                     ports,
                     relief,
                     metrics,
                     new WaitingPuts(plan.requests),
-                    carrier,
+                    streamTransport,
                     leader -> tunnels.open(
                             leader.id(),
                             ByteString.copyFromUtf8(Strings.nullToEmpty(authorization)),
                             network.current()),
                     network,
                     roundTrips,
-                    audience.contact());
+                    clientLocator.contact());
             stream.start(() -> {
                 requireSeat.run();
-                return gatekeeper.admit(authorization);
+                return authenticator.admit(authorization);
             });
             return stream;
         };
@@ -133,7 +133,7 @@ public final class GrpcServer implements Closeable {
                                 CallWatch.current().seat()::require))
                 .build();
 
-        var adminService = new AdminService(admin, gatekeeper, network);
+        var adminService = new AdminService(admin, authenticator, network);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(network.threads())
                 .workerEventLoopGroup(network.threads())
@@ -141,7 +141,11 @@ public final class GrpcServer implements Closeable {
                     ServerChannel listening = Sockets.LISTENERS.newChannel();
                     listening
                             .pipeline()
-                            .addLast(network.connections(), roundTrips, new Visits(audience.contact()), buffers);
+                            .addLast(
+                                    network.connections(),
+                                    roundTrips,
+                                    new ClientActivity(clientLocator.contact()),
+                                    buffers);
                     return listening;
                 })
                 .directExecutor()

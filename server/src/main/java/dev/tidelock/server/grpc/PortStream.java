@@ -21,7 +21,7 @@ import dev.tidelock.server.ports.ShardSession;
 import dev.tidelock.server.relief.FeedSession;
 import dev.tidelock.server.relief.ReaderRelief;
 import dev.tidelock.server.relief.Relief;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.tunnel.Tunnel;
 import io.grpc.ServerCall;
 import io.netty.util.concurrent.EventExecutor;
@@ -44,14 +44,14 @@ final class PortStream extends ServerCall.Listener<Request> {
     private final ClientContact contact;
     private final EventExecutor thread;
     private final Liveness liveness;
-    private final Carrier carrier;
+    private final StreamTransport streamTransport;
     private final Function<Server, Tunnel> tunnels;
     private final ResponseWriter writer;
     private final Backpressure backpressure;
     private final PingAdvice pingAdvice = new PingAdvice();
     private final List<Runnable> atEnd = new ArrayList<>(2);
 
-    private @Nullable Pass pass;
+    private @Nullable AccessGrant accessGrant;
     private @Nullable PortClient client;
     private @Nullable ShardSession session;
     private @Nullable ReaderRelief readerRelief;
@@ -67,7 +67,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             Relief relief,
             Metrics metrics,
             WaitingPuts waitingPuts,
-            Carrier carrier,
+            StreamTransport streamTransport,
             Function<Server, Tunnel> tunnels,
             Network network,
             RoundTrips roundTrips,
@@ -75,23 +75,23 @@ final class PortStream extends ServerCall.Listener<Request> {
         this.contact = contact;
         this.roundTrips = roundTrips;
         this.call = call;
-        this.carrier = carrier;
+        this.streamTransport = streamTransport;
         this.tunnels = tunnels;
         this.ports = ports;
         this.relief = relief;
         this.metrics = metrics;
         thread = network.current();
         liveness = network.liveness();
-        writer = new ResponseWriter(call, carrier, relief, thread, this::onReady);
+        writer = new ResponseWriter(call, streamTransport, relief, thread, this::onReady);
         backpressure = new Backpressure(call, writer, waitingPuts, metrics, thread, this::onReady);
     }
 
-    void start(Supplier<Pass> admission) {
+    void start(Supplier<AccessGrant> admission) {
         metrics.streamOpened();
         writer.start();
-        carrier.onSlowUpload().accept(() -> thread.execute(backpressure::sendHeartbeat));
+        streamTransport.onSlowUpload().accept(() -> thread.execute(backpressure::sendHeartbeat));
         try {
-            pass = admission.get();
+            accessGrant = admission.get();
             call.request(1);
         } catch (ApiException e) {
             fail(e);
@@ -100,11 +100,11 @@ final class PortStream extends ServerCall.Listener<Request> {
 
     @Override
     public void onMessage(Request request) {
-        if (ending || pass == null) {
+        if (ending || accessGrant == null) {
             return;
         }
         try {
-            var grants = pass.grants();
+            var grants = accessGrant.grants();
             RequestMarshaller.requireWithinLimit(request);
             if (feed != null) {
                 throw Failure.BAD_REQUEST.because("a feed takes no requests");
@@ -149,7 +149,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     /** A feed has no requests at which to check its token. */
     private void sendFed(PortResponse response) {
         try {
-            var _ = Objects.requireNonNull(pass).grants();
+            var _ = Objects.requireNonNull(accessGrant).grants();
             send(response);
         } catch (ApiException e) {
             fail(e);
@@ -310,7 +310,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     public void onComplete() {
         writer.discard();
         endSession(
-                switch (carrier.ending().get()) {
+                switch (streamTransport.ending().get()) {
                     case CANCELLED -> !reconnects;
                     case DISCONNECTED -> true;
                     case OTHERWISE -> false;

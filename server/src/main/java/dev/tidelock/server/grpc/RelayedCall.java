@@ -46,9 +46,9 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
         }
     }
 
-    Carrier carrier() {
+    StreamTransport carrier() {
         Runnable shed = () -> thread.execute(this::end);
-        return new Carrier(
+        return new StreamTransport(
                 new Unsent(answers, shed),
                 new AnswerClaim(answers, new Outlet(), () -> true, shed),
                 // The relaying server sees the upload, and speaks meanwhile.

@@ -31,7 +31,7 @@ final class ResponseWriter {
     /** @param onRoom is run when a {@link #write} that lacked room is worth another try */
     ResponseWriter(
             ServerCall<Request, PortResponse> call,
-            Carrier carrier,
+            StreamTransport streamTransport,
             Relief relief,
             EventExecutor thread,
             Runnable onRoom) {
@@ -39,8 +39,8 @@ final class ResponseWriter {
         this.relief = relief;
         this.thread = thread;
         this.onRoom = onRoom;
-        unsent = carrier.unsent();
-        room = carrier.room();
+        unsent = streamTransport.unsent();
+        room = streamTransport.room();
     }
 
     void start() {

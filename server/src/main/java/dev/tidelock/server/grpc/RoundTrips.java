@@ -1,7 +1,7 @@
 package dev.tidelock.server.grpc;
 
 import com.google.common.cache.CacheBuilder;
-import dev.tidelock.cluster.load.Audience;
+import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.net.Sockets;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
@@ -21,10 +21,10 @@ final class RoundTrips extends ChannelInboundHandlerAdapter {
             .<InetAddress, Long>build()
             .asMap();
 
-    private final Audience audience;
+    private final ClientLocator clientLocator;
 
-    RoundTrips(Audience audience) {
-        this.audience = audience;
+    RoundTrips(ClientLocator clientLocator) {
+        this.clientLocator = clientLocator;
     }
 
     @Override
@@ -41,7 +41,7 @@ final class RoundTrips extends ChannelInboundHandlerAdapter {
     /** Counts the call's client in the audience of a part, until the result is run. */
     Runnable join(ServerCall<?, ?> call, String connector, int shard) {
         return call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress client
-                ? audience.add(connector, shard, () -> quickestNanos.getOrDefault(client.getAddress(), 0L))
+                ? clientLocator.add(connector, shard, () -> quickestNanos.getOrDefault(client.getAddress(), 0L))
                 : () -> {};
     }
 }

@@ -11,4 +11,5 @@ import java.util.function.Supplier;
  * @param room for its large responses
  * @param onSlowUpload see {@link CallWatch#onSlowUpload}
  */
-record Carrier(Unsent unsent, AnswerClaim room, Consumer<Runnable> onSlowUpload, Supplier<CallWatch.Ending> ending) {}
+record StreamTransport(
+        Unsent unsent, AnswerClaim room, Consumer<Runnable> onSlowUpload, Supplier<CallWatch.Ending> ending) {}

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Requester;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -75,13 +75,13 @@ final class Arrival {
         return malformed;
     }
 
-    CompletableFuture<? extends Reply> answer(Asker asker) {
+    CompletableFuture<? extends Reply> answer(Requester requester) {
         try {
             if (counted && !room.keep()) {
                 throw shortage();
             }
             releaseRoom();
-            return endpoint.handler().answer(body, asker);
+            return endpoint.handler().answer(body, requester);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -1,7 +1,7 @@
 package dev.tidelock.server.http;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.server.api.Asker;
+import dev.tidelock.server.api.Requester;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,7 +13,7 @@ record Endpoint(int bodyBytes, Handler handler) {
     /** It is called on the connection's thread, and its result is cancelled there if the connection closes. */
     @FunctionalInterface
     interface Handler {
-        CompletableFuture<? extends Reply> answer(ByteString body, Asker asker);
+        CompletableFuture<? extends Reply> answer(ByteString body, Requester requester);
     }
 
     static Endpoint answering(Reply reply) {

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Connections;
+import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.metrics.Metrics;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -47,7 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Connections connections;
     private final Routes routes;
-    private final Asker asker;
+    private final Requester requester;
     private final AdminApi admin;
     private final Metrics metrics;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(2);
@@ -58,11 +58,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean probing;
     private boolean midRequest;
 
-    HttpConnection(Connections connections, Routes routes, Asker asker, AdminApi admin, Metrics metrics) {
+    HttpConnection(Connections connections, Routes routes, Requester requester, AdminApi admin, Metrics metrics) {
         this.connections = connections;
         bulk = new Bulk(connections, arrivals::size);
         this.routes = routes;
-        this.asker = asker;
+        this.requester = requester;
         this.admin = admin;
         this.metrics = metrics;
     }
@@ -76,7 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         bulk.decoded(part);
         if (part instanceof HttpRequest head) {
-            arriving = new Arrival(head, routes, asker.thread(), () -> answerNext(context));
+            arriving = new Arrival(head, routes, requester.thread(), () -> answerNext(context));
             arrivals.add(arriving);
             connections.setIdle(context.channel(), false);
         }
@@ -125,7 +125,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             midRequest = false;
             connections.setIdle(context.channel(), false);
         }
-        answering = next.answer(asker);
+        answering = next.answer(requester);
         var _ = answering.whenCompleteAsync(
                 (reply, thrown) -> {
                     if (context.channel().isActive()) {
@@ -165,7 +165,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void sendWhole(ChannelHandlerContext context, Reply.Whole reply) {
         ByteString body = reply.body();
         var status = HttpResponseStatus.valueOf(reply.status());
-        boolean small = body.size() <= Asker.SMALL_ANSWER_BYTES;
+        boolean small = body.size() <= Requester.SMALL_ANSWER_BYTES;
         HttpResponse response = small
                 ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.toByteArray()))
                 : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
@@ -179,12 +179,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         HttpUtil.setKeepAlive(response, !answered.isMalformed());
         ChannelFuture written = context.write(response);
         if (!small) {
-            asker.room().startWriting(body.size());
+            requester.room().startWriting(body.size());
             written = context.write(new HttpChunkedInput(new ChunkedStream(body.newInput(), PIECE_BYTES)));
         }
         // The next request waits for this write, so a client that never reads is held to one response.
         written.addListener(write -> {
-            asker.room().release();
+            requester.room().release();
             if (write.isSuccess()) {
                 answering = null;
                 connections.setIdle(context.channel(), arrivals.isEmpty());
@@ -220,7 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (feed != null) {
             feed.stop();
         }
-        asker.room().release();
+        requester.room().release();
         arrivals.forEach(Arrival::release);
         arrivals.clear();
         arriving = null;

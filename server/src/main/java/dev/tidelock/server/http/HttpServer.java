@@ -4,9 +4,9 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.AnswerClaim;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.api.Outlet;
+import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.security.CertificateWatch;
 import dev.tidelock.server.security.Token;
@@ -62,7 +62,7 @@ public final class HttpServer implements Closeable {
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
                         var outlet = new Outlet();
-                        var asker = new Asker(
+                        var requester = new Requester(
                                 channel.eventLoop(),
                                 new AnswerClaim(MemoryPlan.OF_PROCESS.answers, outlet, () -> true, () -> {
                                     var _ = channel.close();
@@ -71,7 +71,7 @@ public final class HttpServer implements Closeable {
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                         }
-                        var connection = new HttpConnection(network.connections(), routes, asker, admin, metrics);
+                        var connection = new HttpConnection(network.connections(), routes, requester, admin, metrics);
                         channel.pipeline()
                                 .addLast(
                                         connection.bulk,

@@ -14,11 +14,11 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.ports.Forwarder;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +69,7 @@ final class PortRoutes {
         return METHODS.keySet();
     }
 
-    CompletableFuture<Reply> call(String name, ByteString body, Pass pass, Asker asker) {
+    CompletableFuture<Reply> call(String name, ByteString body, AccessGrant pass, Requester asker) {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
@@ -94,7 +94,7 @@ final class PortRoutes {
         }
     }
 
-    private record Call(Forwarder forwarder, PortBody body, Pass pass, Asker asker) {
+    private record Call(Forwarder forwarder, PortBody body, AccessGrant pass, Requester asker) {
         CompletableFuture<Reply> put() {
             boolean opaque = body.has("valueBase64");
             if (opaque && body.has("value")) {

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.Json;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ sealed interface Reply {
     }
 
     /** A response that lasts as long as the connection, with one step a line. */
-    record Steps(Trace request, Pass pass) implements Reply {}
+    record Steps(Trace request, AccessGrant pass) implements Reply {}
 
     static Whole json(int status, Object body) {
         return json(status, Json.write(body));

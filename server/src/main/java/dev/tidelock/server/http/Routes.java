@@ -9,8 +9,8 @@ import dev.tidelock.server.admin.AdminJson;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
-import dev.tidelock.server.security.Gatekeeper;
-import dev.tidelock.server.security.Pass;
+import dev.tidelock.server.security.AccessGrant;
+import dev.tidelock.server.security.Authenticator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -35,7 +35,7 @@ public final class Routes {
     private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private final Map<String, Route> routes = new HashMap<>();
-    private final Gatekeeper gatekeeper;
+    private final Authenticator authenticator;
     private final @Nullable BrowserGuard guard;
 
     private record Route(Set<HttpMethod> methods, Function<HttpRequest, Endpoint> endpoint) {}
@@ -43,13 +43,13 @@ public final class Routes {
     /** {@code host} is the name that the server gives its clients. */
     public Routes(
             String host,
-            Gatekeeper gatekeeper,
+            Authenticator authenticator,
             Forwarder forwarder,
             AdminApi admin,
             Metrics metrics,
             Supplier<Health> health) {
-        this.gatekeeper = gatekeeper;
-        guard = gatekeeper.equals(Gatekeeper.OPEN) ? new BrowserGuard(host) : null;
+        this.authenticator = authenticator;
+        guard = authenticator.equals(Authenticator.OPEN) ? new BrowserGuard(host) : null;
 
         for (String path : ConsoleFiles.paths()) {
             open(path, () -> ConsoleFiles.read(path));
@@ -128,12 +128,12 @@ public final class Routes {
         routes.put(path, new Route(READ, _ -> Endpoint.answering(reply.get())));
     }
 
-    private void guarded(String path, Set<HttpMethod> methods, Function<Pass, Endpoint> endpoint) {
+    private void guarded(String path, Set<HttpMethod> methods, Function<AccessGrant, Endpoint> endpoint) {
         routes.put(
                 path,
                 new Route(
                         methods,
                         request -> endpoint.apply(
-                                gatekeeper.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
+                                authenticator.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
     }
 }

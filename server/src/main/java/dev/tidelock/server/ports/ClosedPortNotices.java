@@ -9,7 +9,7 @@ import java.time.Duration;
  * The clients whose streams have had their outcomes from a closed port, and have been told that it is gone. A client asks
  * again for a while before it believes that, and begins that wait anew whenever a stream opens. Any thread may call it.
  */
-final class Dismissals {
+final class ClosedPortNotices {
     private static final int BYTES = 4 << 20;
     private static final int ENTRY_BYTES = 256;
 

@@ -29,7 +29,7 @@ record Delivery(Response response, int bytes) {
 
     static Delivery read(ByteString encoded) {
         return new Delivery(
-                Commission.parse(Response.parser(), encoded.substring(Integer.BYTES)), leadingNumber(encoded));
+                LeaderRequest.parse(Response.parser(), encoded.substring(Integer.BYTES)), leadingNumber(encoded));
     }
 
     static ByteString afterNumber(int number, ByteString rest) {

@@ -34,11 +34,15 @@ final class Exchange {
     }
 
     /** Call it on {@code thread}. The result holds all responses, merged, up to the one that answers the request. */
-    static CompletableFuture<Response> run(Ports ports, Route route, Commission commission, Executor thread) {
-        Request request = commission.batch().request();
+    static CompletableFuture<Response> run(Ports ports, Route route, LeaderRequest leaderRequest, Executor thread) {
+        Request request = leaderRequest.batch().request();
         var exchange = new Exchange(request);
         ShardSession session = ports.open(
-                commission.client(), commission.kind(), route, thread, response -> exchange.hear(response.toMessage()));
+                leaderRequest.client(),
+                leaderRequest.kind(),
+                route,
+                thread,
+                response -> exchange.hear(response.toMessage()));
         if (session == null) {
             return CompletableFuture.completedFuture(NOT_HERE);
         }
@@ -48,7 +52,7 @@ final class Exchange {
                     .setError(Failure.TOO_MANY.error("the port's shard is overloaded; send the request again later"))
                     .build());
         } else {
-            session.submit(commission);
+            session.submit(leaderRequest);
         }
         return exchange.result;
     }

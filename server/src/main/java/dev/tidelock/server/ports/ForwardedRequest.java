@@ -7,8 +7,8 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Requester;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a leader, tried again until it is answered or its time is up. It lives on one thread. */
-final class Errand {
+final class ForwardedRequest {
     /** Time after the timeout for the refusal to be saved and come back. Then the answer is "unknown". */
     static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
@@ -36,7 +36,7 @@ final class Errand {
     private final Ports ports;
     private final Duration timeout;
     private final long deadlineNanos;
-    private final Asker asker;
+    private final Requester requester;
     private final EventExecutor thread;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
 
@@ -46,26 +46,27 @@ final class Errand {
     /** Whether this server had just stood still when it read the request, which its client may have given up. */
     private final boolean readOnWaking;
 
-    private Commission commission;
+    private LeaderRequest leaderRequest;
     private @Nullable CompletableFuture<Delivery> attempt;
     private Runnable stopWatching = () -> {};
     private int attemptsEnded;
-    private int roomBytes = Asker.SMALL_ANSWER_BYTES;
+    private int roomBytes = Requester.SMALL_ANSWER_BYTES;
     private long pauseMillis = FIRST_PAUSE_MILLIS;
     private boolean everSent;
     private boolean mayHaveHappened;
     private String obstacle = "the catalog did not answer";
 
-    Errand(Forwarder forwarder, Ports ports, Commission commission, Duration timeout, Asker asker) {
+    ForwardedRequest(
+            Forwarder forwarder, Ports ports, LeaderRequest leaderRequest, Duration timeout, Requester requester) {
         this.forwarder = forwarder;
         this.ports = ports;
-        this.commission = commission;
+        this.leaderRequest = leaderRequest;
         this.timeout = timeout;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
-        this.asker = asker;
-        this.thread = asker.thread();
+        this.requester = requester;
+        this.thread = requester.thread();
         this.resumesAny =
-                commission.client().resume() && commission.client().open().getFollows() == Opening.ANY_GENERATION;
+                leaderRequest.client().resume() && leaderRequest.client().open().getFollows() == Opening.ANY_GENERATION;
         this.readOnWaking = !forwarder.isLive();
     }
 
@@ -87,16 +88,17 @@ final class Errand {
      * server's failure, and may not be the last one. It outlasts any outage, since the request's time starts afresh.
      */
     void withdraw() {
-        if (everSent && commission.hasOperation()) {
-            var _ = new Errand(forwarder, ports, commission.withdrawal(), WITHDRAWAL_PATIENCE, asker).start();
+        if (everSent && leaderRequest.hasOperation()) {
+            var _ = new ForwardedRequest(forwarder, ports, leaderRequest.withdrawal(), WITHDRAWAL_PATIENCE, requester)
+                    .start();
         }
     }
 
     private void locate() {
-        if (roomBytes > Asker.SMALL_ANSWER_BYTES && !result.isDone()) {
-            asker.room().release();
+        if (roomBytes > Requester.SMALL_ANSWER_BYTES && !result.isDone()) {
+            requester.room().release();
         }
-        var _ = ports.locate(commission.client())
+        var _ = ports.locate(leaderRequest.client())
                 .whenCompleteAsync(
                         (route, thrown) -> {
                             if (result.isDone()) {
@@ -128,7 +130,7 @@ final class Errand {
         CompletableFuture<Delivery> sent = forwarder.ask(
                 leader,
                 route,
-                commission.withTimes(remaining, timeout.toNanos() - remaining),
+                leaderRequest.withTimes(remaining, timeout.toNanos() - remaining),
                 roomBytes,
                 Duration.ofNanos(remaining + GRACE_NANOS),
                 thread);
@@ -175,17 +177,17 @@ final class Errand {
             boolean unserved = error.failure() == Failure.NOT_FOUND || error.failure() == Failure.WRONG_DIRECTION;
             if (unserved && route.isClosed()) {
                 // Its kept outcomes are final, and have none for an earlier try.
-                mayHaveHappened &= !commission.hasOperation();
+                mayHaveHappened &= !leaderRequest.hasOperation();
             } else if (error.failure() == Failure.NOT_FOUND && response.hasOpened()) {
                 // A round may hold the operation of a session that is ended.
                 noteUnanswered();
             }
             failed(error);
-        } else if (commission.hasOperation()
+        } else if (leaderRequest.hasOperation()
                 && response.getNotCompletedCount() == 1
                 && response.getNotCompleted(0).hasRejected()) {
             failed(Failure.exception(response.getNotCompleted(0).getRejected()));
-        } else if (!commission.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
+        } else if (!leaderRequest.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
             fetchWithRoom(delivery);
         } else {
             result.complete(response);
@@ -193,8 +195,8 @@ final class Errand {
     }
 
     private boolean tryHold(int answerBytes) {
-        return answerBytes <= Asker.SMALL_ANSWER_BYTES
-                || asker.room().tryHold(commission.client().connector(), answerBytes);
+        return answerBytes <= Requester.SMALL_ANSWER_BYTES
+                || requester.room().tryHold(leaderRequest.client().connector(), answerBytes);
     }
 
     /** The outcome is kept, so a repeat gets it. */
@@ -214,7 +216,7 @@ final class Errand {
             result.completeExceptionally(Failure.UNAVAILABLE.because(
                     "this server stood still, and the client may have resumed elsewhere meanwhile; send it again"));
         } else {
-            commission = commission.following(generation);
+            leaderRequest = leaderRequest.following(generation);
             locate();
         }
     }
@@ -224,7 +226,7 @@ final class Errand {
         if (resumesAny) {
             result.completeExceptionally(Failure.UNAVAILABLE.because(cause.getMessage()));
         } else {
-            boolean foreign = Handshake.isOfOtherCluster(commission.client().open(), ports.clusterId());
+            boolean foreign = Handshake.isOfOtherCluster(leaderRequest.client().open(), ports.clusterId());
             failed(Failure.STALE.because((foreign ? Handshake.OTHER_CLUSTER : cause.getMessage())
                     + ". Send the 'generation' that the latest /v1/resume gave. To take the name over, call /v1/resume"
                     + " without one, and go on from its 'nextSeq'"));

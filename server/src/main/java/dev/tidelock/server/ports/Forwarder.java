@@ -7,10 +7,10 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
-import dev.tidelock.server.api.Asker;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
+import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.security.Grants;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -48,18 +48,18 @@ public final class Forwarder {
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
-    public CompletableFuture<Response> carry(Request asked, Grants grants, Duration timeout, Asker asker) {
+    public CompletableFuture<Response> carry(Request asked, Grants grants, Duration timeout, Requester requester) {
         Request request = withDirection(asked);
         PortClient client = PortClient.admit(request.getOpen(), grants);
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        var errand = new Errand(this, ports, Commission.of(client, batch), timeout, asker);
-        CompletableFuture<Response> result = errand.start();
+        var forwardedRequest = new ForwardedRequest(this, ports, LeaderRequest.of(client, batch), timeout, requester);
+        CompletableFuture<Response> result = forwardedRequest.start();
         var _ = result.whenComplete((_, _) -> {
             if (result.isCancelled() && isLive()) {
-                errand.withdraw();
+                forwardedRequest.withdraw();
             }
         });
         return result;
@@ -80,12 +80,17 @@ public final class Forwarder {
 
     /** One try at one server. If that is this one, the response shares its values with the shard, and needs no room yet. */
     CompletableFuture<Delivery> ask(
-            Server leader, Route route, Commission commission, int roomBytes, Duration patience, EventExecutor thread) {
+            Server leader,
+            Route route,
+            LeaderRequest leaderRequest,
+            int roomBytes,
+            Duration patience,
+            EventExecutor thread) {
         if (leader.id().equals(self)) {
-            return Cancellable.map(Exchange.run(ports, route, commission, thread), Delivery::whole);
+            return Cancellable.map(Exchange.run(ports, route, leaderRequest, thread), Delivery::whole);
         }
         return Cancellable.map(
-                service.call(leader.id(), Delivery.afterNumber(roomBytes, commission.toBytes()), patience),
+                service.call(leader.id(), Delivery.afterNumber(roomBytes, leaderRequest.toBytes()), patience),
                 Delivery::read);
     }
 
@@ -93,23 +98,23 @@ public final class Forwarder {
         int roomBytes = Delivery.leadingNumber(request);
         ByteString bytes = request.substring(Integer.BYTES);
         // On one thread, a withdrawal cannot overtake its request.
-        EventExecutor thread = network.threadFor(Commission.ticketOf(bytes));
+        EventExecutor thread = network.threadFor(LeaderRequest.ticketOf(bytes));
         return Cancellable.map(
                 Cancellable.compose(
-                        CompletableFuture.supplyAsync(() -> Commission.read(bytes), thread),
-                        commission -> serve(commission, thread)),
+                        CompletableFuture.supplyAsync(() -> LeaderRequest.read(bytes), thread),
+                        leaderRequest -> serve(leaderRequest, thread)),
                 response -> Delivery.within(roomBytes, response).toBytes());
     }
 
-    private CompletableFuture<Response> serve(Commission commission, EventExecutor thread) {
+    private CompletableFuture<Response> serve(LeaderRequest leaderRequest, EventExecutor thread) {
         var located = new CompletableFuture<CompletableFuture<Route>>();
         CompletableFuture<Response> response = Cancellable.compose(
                 located,
                 lookup -> lookup.isCompletedExceptionally()
                         ? CompletableFuture.completedFuture(ShardSession.lastResponse(lookup.exceptionNow()))
-                        : Exchange.run(ports, lookup.resultNow(), commission, thread));
+                        : Exchange.run(ports, lookup.resultNow(), leaderRequest, thread));
         // Completing it only now, and on the thread, makes the step above run there.
-        CompletableFuture<Route> lookup = ports.locate(commission.client());
+        CompletableFuture<Route> lookup = ports.locate(leaderRequest.client());
         var _ = lookup.whenCompleteAsync((_, _) -> located.complete(lookup), thread);
         return response;
     }

@@ -18,19 +18,19 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param ticket stands for the client's connection, through every try and at every leader
  * @param withdraws whether it takes back the operation that {@code batch} recalls
  */
-record Commission(PortClient client, Batch batch, long ticket, boolean withdraws) {
+record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdraws) {
     private static final int HEADER_BYTES = Long.BYTES + 1;
 
-    static Commission of(PortClient client, Batch batch) {
-        return new Commission(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false);
+    static LeaderRequest of(PortClient client, Batch batch) {
+        return new LeaderRequest(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false);
     }
 
     /** The server that took the request has checked its token, and servers trust each other. */
-    static Commission read(ByteString bytes) {
+    static LeaderRequest read(ByteString bytes) {
         ByteBuffer header = bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
         Request request = parse(Request.parser(), bytes.substring(HEADER_BYTES));
         PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
-        return new Commission(client, new Batch(request, client), header.getLong(), header.get() != 0);
+        return new LeaderRequest(client, new Batch(request, client), header.getLong(), header.get() != 0);
     }
 
     /** Reads no more than the header. */
@@ -51,13 +51,13 @@ record Commission(PortClient client, Batch batch, long ticket, boolean withdraws
         return ByteString.copyFrom(header.flip()).concat(batch.request().toByteString());
     }
 
-    Commission withTimes(long timeoutNanos, long waitedNanos) {
-        return new Commission(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws);
+    LeaderRequest withTimes(long timeoutNanos, long waitedNanos) {
+        return new LeaderRequest(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws);
     }
 
-    Commission following(long generation) {
+    LeaderRequest following(long generation) {
         Open open = client.open().toBuilder().setFollows(generation).build();
-        return new Commission(PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, withdraws);
+        return new LeaderRequest(PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, withdraws);
     }
 
     Opening.Kind kind() {
@@ -72,13 +72,13 @@ record Commission(PortClient client, Batch batch, long ticket, boolean withdraws
      * It names its ticket, so it is good in any generation. The recall is there for its answer, which comes only once the
      * withdrawal has been saved.
      */
-    Commission withdrawal() {
+    LeaderRequest withdrawal() {
         Request request = Request.newBuilder()
                 .setOpen(client.open().toBuilder().clearGeneration().clearCluster())
                 .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(1))
                 .build();
         PortClient anyGeneration = PortClient.admit(request.getOpen(), client.grants());
-        return new Commission(anyGeneration, new Batch(request, anyGeneration), ticket, true);
+        return new LeaderRequest(anyGeneration, new Batch(request, anyGeneration), ticket, true);
     }
 
     void applyTo(Session session) {

@@ -25,7 +25,7 @@ public final class Ports {
     /** This server may be the one that is cut off, so in the end a client must try another. */
     private static final long LONGEST_HOLD_MILLIS = 1000;
 
-    final Dismissals dismissals = new Dismissals();
+    final ClosedPortNotices closedPortNotices = new ClosedPortNotices();
 
     private final Venue member;
     private final Directory directory;

@@ -101,7 +101,7 @@ public final class ShardSession {
             thread.execute(() -> deliver(lastResponse(Handshake.otherCluster())));
             return;
         }
-        if (stream && route.isClosed() && ports.dismissals.contains(route, client)) {
+        if (stream && route.isClosed() && ports.closedPortNotices.contains(route, client)) {
             thread.execute(() -> deliver(lastResponse(ports.missing(client))));
             return;
         }
@@ -153,8 +153,8 @@ public final class ShardSession {
         });
     }
 
-    void submit(Commission commission) {
-        submit(commission.batch(), commission::applyTo);
+    void submit(LeaderRequest leaderRequest) {
+        submit(leaderRequest.batch(), leaderRequest::applyTo);
     }
 
     private void submit(Batch batch, Consumer<Session> work) {
@@ -268,7 +268,7 @@ public final class ShardSession {
         if (!stream || (!opened && client.open().getGeneration() == Opening.ANY_GENERATION)) {
             return lastResponse(ports.unserved(client));
         }
-        ports.dismissals.add(route, client);
+        ports.closedPortNotices.add(route, client);
         return lastResponse(ports.missing(client));
     }
 

@@ -2,7 +2,7 @@ package dev.tidelock.server.security;
 
 /** Who is asking: the grants of a token that was good when it was shown. */
 @FunctionalInterface
-public interface Pass {
+public interface AccessGrant {
     /**
      * Cheap enough to ask for each message of a long stream.
      *

@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides who is asking. Any thread may call it. */
 @FunctionalInterface
-public interface Gatekeeper {
+public interface Authenticator {
     /** For a server on loopback with no credentials. */
-    Gatekeeper OPEN = _ -> () -> Grants.ALL;
+    Authenticator OPEN = _ -> () -> Grants.ALL;
 
-    static Gatekeeper of(@Nullable ServerCredentials credentials) throws IOException {
-        return credentials == null ? OPEN : new TokenGatekeeper(credentials);
+    static Authenticator of(@Nullable ServerCredentials credentials) throws IOException {
+        return credentials == null ? OPEN : new TokenAuthenticator(credentials);
     }
 
     /**
@@ -19,7 +19,7 @@ public interface Gatekeeper {
      *
      * @throws dev.tidelock.server.api.ApiException if it is missing or not good
      */
-    Pass admit(@Nullable String authorization);
+    AccessGrant admit(@Nullable String authorization);
 
     /** Why nobody is admitted now, in words that follow "this server". */
     default Optional<String> fault() {

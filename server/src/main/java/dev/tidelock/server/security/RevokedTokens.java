@@ -52,7 +52,7 @@ final class RevokedTokens {
         return reading.ids().contains(id);
     }
 
-    /** See {@link Gatekeeper#fault}. */
+    /** See {@link Authenticator#fault}. */
     Optional<String> fault() {
         return Optional.ofNullable(current().fault());
     }

@@ -17,7 +17,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the holders of tokens that the cluster's authority signed. */
-final class TokenGatekeeper implements Gatekeeper {
+final class TokenAuthenticator implements Authenticator {
     private static final String SCHEME = "Bearer ";
 
     private final JWTVerifier verifier;
@@ -26,7 +26,7 @@ final class TokenGatekeeper implements Gatekeeper {
     private final Cache<String, Token> verified =
             CacheBuilder.newBuilder().maximumSize(10_000).build();
 
-    TokenGatekeeper(ServerCredentials credentials) throws IOException {
+    TokenAuthenticator(ServerCredentials credentials) throws IOException {
         if (!(TlsIdentity.readCertificates(credentials.authorityCertificate())
                         .getFirst()
                         .getPublicKey()
@@ -40,7 +40,7 @@ final class TokenGatekeeper implements Gatekeeper {
     }
 
     @Override
-    public Pass admit(@Nullable String authorization) {
+    public AccessGrant admit(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw Failure.UNAUTHENTICATED.because(
                     "this cluster needs a token: set TIDELOCK_TOKEN, or send the header 'Authorization: Bearer TOKEN'");

@@ -235,7 +235,7 @@ final class Client {
             checkState(shardNextSeq > highestSettled, "%s resumed at %s, which was answered", name, shardNextSeq);
             world.count("client resumes");
             resuming = false;
-            pastGenerations.forEach(past -> Ghost.haunt(this, past));
+            pastGenerations.forEach(past -> ZombieClient.haunt(this, past));
             // Outcomes that are kept must be read again as they were, and a seq that is free may take another value.
             LongStream.range(Math.max(shardDone, doneSent) + 1, shardNextSeq).forEach(unsettled::add);
             unsettled.tailSet(shardNextSeq).forEach(this::drawItem);

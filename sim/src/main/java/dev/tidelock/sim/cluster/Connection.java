@@ -70,7 +70,7 @@ final class Connection implements Caller {
         leader.onEnd(() -> hear(() -> client.drop(this, 0)));
         sendInThisLife(engine -> {
             if (opening.resume()) {
-                world.vigil.givenUp(name);
+                world.savedRequestOracle.givenUp(name);
             }
             session = engine.open(World.NAME, client.port.name(), name, opening, this);
         });
@@ -94,7 +94,7 @@ final class Connection implements Caller {
             conflictsSent.add(new Conflict(seq, nowNanos));
         }
         ask(open -> {
-            afterNextRecord(world.vigil.arrived(this, client.port.name(), call, timeoutNanos));
+            afterNextRecord(world.savedRequestOracle.arrived(this, client.port.name(), call, timeoutNanos));
             open.done(done);
             if (item == null) {
                 open.takeAll(seq, 1, timeoutNanos);
@@ -114,7 +114,7 @@ final class Connection implements Caller {
 
     void cancel() {
         ask(open -> {
-            world.vigil.givenUp(this);
+            world.savedRequestOracle.givenUp(this);
             open.cancel();
         });
     }
@@ -140,7 +140,7 @@ final class Connection implements Caller {
 
     void forget() {
         sendEvenIfDead(open -> {
-            world.vigil.givenUp(name);
+            world.savedRequestOracle.givenUp(name);
             open.forget();
         });
     }
@@ -154,7 +154,7 @@ final class Connection implements Caller {
                 () -> sendEvenIfDead(open -> {
                     endedNanos = Math.min(endedNanos, world.clock.nanos());
                     if (onPurpose) {
-                        world.vigil.givenUp(this);
+                        world.savedRequestOracle.givenUp(this);
                         open.close();
                     } else {
                         open.detach();

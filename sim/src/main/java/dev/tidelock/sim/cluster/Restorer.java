@@ -59,7 +59,7 @@ final class Restorer {
         if (captures.size() == world.shards.size()
                 && captures.stream().allMatch(capture -> capture.leader().isInOffice())) {
             world.count(world.operator.isBusy() ? "restore during a move or change" : "restore");
-            world.vigil.allGivenUp();
+            world.savedRequestOracle.allGivenUp();
             captures.forEach(this::restore);
         } else {
             world.count("cut is voided");

@@ -1,7 +1,7 @@
 package dev.tidelock.sim.cluster;
 
-import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.Fragment;

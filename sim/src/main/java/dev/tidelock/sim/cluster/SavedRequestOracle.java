@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
  * that the history checker can hold a lossy or a priority to exactly that.
  */
-final class Vigil {
+final class SavedRequestOracle {
     private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
 
     private record Key(String client, long seq) {}
@@ -76,7 +76,7 @@ final class Vigil {
     private final Map<Key, Watch> open = new LinkedHashMap<>();
     private final Map<Key, Call> served = new LinkedHashMap<>();
 
-    Vigil(World world) {
+    SavedRequestOracle(World world) {
         this.world = world;
     }
 

@@ -55,7 +55,7 @@ final class Shard {
 
     void apply(ByteString record) {
         world.auditor.apply(id, record);
-        world.vigil.review();
+        world.savedRequestOracle.review();
         committed.apply(record);
     }
 
@@ -66,7 +66,7 @@ final class Shard {
             apply(record);
         } else {
             world.auditor.apply(id, record);
-            world.vigil.review();
+            world.savedRequestOracle.review();
             committed.applyOwn(turn);
         }
     }

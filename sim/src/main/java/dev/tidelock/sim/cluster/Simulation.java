@@ -229,7 +229,7 @@ public final class Simulation {
         boolean decided =
                 check(world.history, HistoryChecker.DEFAULT_ARRIVAL_BOUND).clean();
         if (scenario.ports().stream().anyMatch(port -> world.savesRequestsAt(port.name()))) {
-            decided &= check(world.vigil.withExactWaits(world.history), Duration.ZERO)
+            decided &= check(world.savedRequestOracle.withExactWaits(world.history), Duration.ZERO)
                     .clean();
         }
         return new Summary(

@@ -3,8 +3,8 @@ package dev.tidelock.sim.cluster;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;

@@ -20,7 +20,7 @@ final class World {
     final List<Call> history = new ArrayList<>();
     final ChunkFiles chunks = new ChunkFiles();
     final Auditor auditor = new Auditor(chunks);
-    final Vigil vigil = new Vigil(this);
+    final SavedRequestOracle savedRequestOracle = new SavedRequestOracle(this);
     final Tripwire tripwire = new Tripwire(this);
     final Pace pace;
     final Network network;

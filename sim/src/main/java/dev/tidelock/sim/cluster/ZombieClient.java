@@ -8,13 +8,13 @@ import dev.tidelock.model.Value;
 import org.jspecify.annotations.Nullable;
 
 /** An earlier life of a client, which had only hung. It tries to come back, and must not be let in. */
-final class Ghost implements Caller {
+final class ZombieClient implements Caller {
     private static final long LONGEST_SLEEP_NANOS = 2_000 * Clock.MILLISECOND;
 
     private final World world;
     private final String name;
 
-    private Ghost(World world, String name) {
+    private ZombieClient(World world, String name) {
         this.world = world;
         this.name = name;
     }
@@ -23,14 +23,14 @@ final class Ghost implements Caller {
     static void haunt(Client client, long generation) {
         World world = client.world;
         String port = client.port.name();
-        var ghost = new Ghost(world, client.name());
+        var zombieClient = new ZombieClient(world, client.name());
         var opening = new Opening(generation != Opening.FIRST_GENERATION && client.random.nextBoolean(), generation);
         world.clock.after(
                 client.random.nextLong(LONGEST_SLEEP_NANOS),
                 () -> world.shardOf(port)
                         .someLeader()
-                        .ifPresent(leader ->
-                                leader.input(engine -> engine.open(World.NAME, port, ghost.name, opening, ghost))));
+                        .ifPresent(leader -> leader.input(
+                                engine -> engine.open(World.NAME, port, zombieClient.name, opening, zombieClient))));
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.tidelock.sim.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.replication.host.ReplicaEnvironment;
 import dev.tidelock.replication.host.Replicas;
-import dev.tidelock.replication.host.Surroundings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,14 +51,14 @@ final class Server {
         world.note("start", this);
         threads = new Threads(world, () -> world.groups.values().forEach(group -> group.disks.noteIdle(this)));
         endpoint = world.network.new Endpoint(this, threads);
-        var surroundings = new Surroundings(
+        var environment = new ReplicaEnvironment(
                 endpoint,
                 drive.disk,
                 threads::worker,
                 world.random.split(),
                 (_, _) -> List.copyOf(world.servers.keySet()));
         drive.heal();
-        drive.withoutFaults(() -> replicas = new Replicas(surroundings, Drive.GROUPS, world.mix.options, drive.memory));
+        drive.withoutFaults(() -> replicas = new Replicas(environment, Drive.GROUPS, world.mix.options, drive.memory));
         replicas().setClusterId("production");
         world.groups.values().forEach(group -> group.tend(this));
     }

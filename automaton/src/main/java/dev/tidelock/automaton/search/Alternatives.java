@@ -1,5 +1,8 @@
-package dev.tidelock.automaton;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.Expression;
+import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
