@@ -61,3 +61,12 @@ Each counted as 2.5 KB for good, so short jobs blocked deploys in the end (`faul
 | Deleting a row | A tombstone, which is a row again. | A horizon, behind which every server prunes. An older view gets whole tables. |
 | A name whose clients left marks | Erasing it without trace: an old request would fire in the next deployment. | 15 bytes of hash, and a deploy that needs `--reuse`. |
 | A shard's fence for the name, about 100 bytes | One floor for all. Mending gives orders with old stamps, and rollbacks are judged by each name's fence. | It stays. |
+
+## A buffer between shards
+
+A plain fifo is split. The reading half grants its free places as credit, the writing half numbers the items, and both
+speak only of what they have logged. The writing half logs its credit too, so a new leader fills the free places while the reading half is out of reach.
+It gives the credit up if that shard says that it has stopped or lacks the part (`LossNotices`). A part whose neighbour knows a later state of it
+stops its own shard (`Revisions`), and after `recover` the halves agree on new numbers. One connector has at most 16 MiB of items on their way to one shard, which pauses them while its
+disk lags. A fifo whose "full" or "empty" could be a reason to lose an item or pass over a
+priority stays whole, as do all cells; its far end is then a cut wire.

@@ -135,3 +135,22 @@ A part that has moved rests for 8 s, and twice as long each time that it moves a
 - It tells slow machines by the time that their servers wait for a core, lose to a hypervisor or stand still. The first two need Linux. A
   slowness that most machines share is not noticed, and a slower processor counts for at most a third more load.
 - It finds a client's site by matching its TCP round trip with those between the sites. That needs Linux, sites 3 ms or more apart, and no proxy between.
+
+## Inside the balancer
+
+Each second the catalog's leader asks the servers with copies what their parts do, and how much processor time they are denied (`cluster.load`).
+`cluster.balance` has no thread or clock. It smooths the answers into a `Picture`, of which `Planner` is a pure function.
+
+| Rule | Why |
+|---|---|
+| A part's cost is worked out from its traffic. Only engine time far beyond that is added. | It must be the same wherever the part runs, or each move would change the picture. |
+| A change must lower the sum of each machine's work over its capacity, to the fourth power. | One number covers leaders, followers, connections and slow machines, and it cannot fall for ever. |
+| Changes are ranked by relief for their size. | A move pauses what it moves, so cold parts leave a hot one. |
+| It takes more unevenness to begin than to go on. | Noise at a threshold causes no moves. |
+| A lent lead is in the shard's row of the catalog. | Copies hand over to it after any failover, with no word from the balancer. |
+
+`cluster.slow` finds [slow servers](../docs/operations.md#slow-servers). Peers echo a probe with each heartbeat, and exchange what they measure four times a second. Each server's `Judge`
+decides on that server alone, and its peers only repeat the verdict. So they need no agreement, and a slow leader of the catalog is no special case.
+
+A stream whose client [cannot reach the leader](../docs/clients.md#failover-and-networks) passes through a `Tunnel` on the peer connection. The leader serves it as a gRPC call, and learns from the
+tunnel's end whether the client closed or the way broke. The relaying server repeats nothing: after a failover it redirects its client.

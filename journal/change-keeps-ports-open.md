@@ -29,3 +29,21 @@ A history has no receipt of a save, so `verify` still holds a `lossy` to a take 
 `faults/delayed_or_refused/lossy_under_changes.py` has no faults and allows 300 ms: 0 violations in 1,217 operations and 12 changes. Release 0.3.0 passes it too, by waiting: on the same busy cores its `deploy` commands took a median of 6.5 s, against 3.9 s.
 
 **Tests.** `ChangeTest`, the simulator's redeploys, and `faults/delayed_or_refused/failover_in_change_keeps_takes.py`, in which 0.3.0 loses the item past 8 of 8 takes. The planted bugs are `close-ports-for-change`, `refuse-while-paused`, `never-park` and `lose-places-in-change`.
+
+## Changing a connector
+
+1. The catalog's leader *pauses* the old parts, waits for their rounds to end, and counts what they hold. `Succession` pairs the buffers
+   and cells of the two flat connectors by their ports and channels.
+2. Each new part's leader fetches its items, cells and outcomes from the old shards, in records of up to about 2 MiB, ordered so that a
+   shared value travels once. A failover starts that again. The old ports go on saving requests and withdrawals.
+3. The catalog sends clients to the new parts. The old ones are *frozen*, which closes their ports.
+4. The new parts fetch the clients' state: names, generations, dones and saved requests. They open paused, and run once all have.
+
+| Rule | Why |
+|---|---|
+| A paused reading half takes no items, and the new buffer gets those of both halves. | Gigabytes may have yet to cross. |
+| A paused part refuses nothing and erases no outcome. | The outcomes that it has exported stay true, and it cannot tell whether a request has partners. |
+| A new part *parks* sessions until it has the clients' state, and then makes their calls. It turns one away past its timeout, or past 8 MiB in all. | A repeat or withdrawal follows the older copy, so nothing is merged. |
+| As it freezes, a part saves all requests at the ports where its successor will, and each HTTP client's first at the others. A repeat unsaves that one. | A new `lossy` spares the takes that waited, and the order of service does not rest on which forwarder returns first. |
+| At those other ports, a stream's requests end with the stream. Their repeats say how long they have waited. | No server sees a redirected client die, so none could withdraw them. |
+| The new parts run once the streams that had a request, or were at a saving port, have each sent a request there, or after 1 s. | A younger request or a `lossy` would otherwise win the race with their reconnect. No saved request rests on that second. |

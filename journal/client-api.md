@@ -129,7 +129,7 @@ After a 4xx `{"error"}`, this request has not fired and has not used up its `seq
 ### Feeds
 
 A reader that sets `accepts_feeds` in `open` may be asked to get its items from a follower, which
-[relieves the leader](../docs/architecture.md#feeds). A client that does not set it gets every answer from the leader.
+[relieves the leader](follower-delivery.md#feeds). A client that does not set it gets every answer from the leader.
 
 1. On a response with `feed`, close any earlier feed. If it names a `server`, open a second stream there, with the same `port` and
    `client` and that `feed` in `open`. Send nothing more on it.

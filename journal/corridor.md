@@ -96,3 +96,10 @@ passed afterwards. That was done by hand; `ParcelsTest` covers a neighbour that 
 
 **With G1**, as on separate machines, a relay's pause took about 10 ms, because it copied what start-up had left in each of its first 15 collections.
 Promoting after two (f06a778) cut all servers' pauses from 1,690 to 1,050 ms in 15 s, and the p99 from 89 to 71, in one run each.
+
+## Long routes
+
+Shares and notices that have three or more hops to go the same way travel as a *parcel*: a frame with a fixed label, which a relay's network
+thread rewrites in place and sends on unread. It counts in each link's session like any frame. A relay opens it instead if its engine is busy
+or if it has messages to add. News of a short round never travels so, since it must
+follow the offers. From eight hops on, a coordinator spaces its rounds by 75 µs a hop.

@@ -74,3 +74,29 @@ again, and [the gap is closed](one-instant.md).
 
 A withdrawn request may be repeated. At all other ports, a request stops waiting when its connection or its leader is lost, since no
 step can rely on that.
+
+## Saved requests
+
+The compiler follows flow from each `lossy`'s output and each high input through the whole region, and lists the ports that a rival
+step could draw in. Only those save requests. A cut part that 0.1.0 deployed has no list, so it saves at every port until its tree's
+root finds that the region has no such channel.
+
+| Rule | Why |
+|---|---|
+| Changes are written after the turn has fired, as runs of seqs with one timeout, asker and value. | A request that is served at once costs nothing, and a thousand takes are one effect. |
+| A withdrawal is in the same record as any step or share that relies on it, or an earlier one. | A failover cannot bring back a request that a saved step has passed. |
+| A session whose way to its client has broken is *detached*, and waits on in the client's place. A new leader makes such sessions from the log. | Order, timeouts and rounds work as for any request. |
+| In an overloaded leader's inbox, a connector's saving ports have a share of their own. Its later requests, and later frames, follow theirs. | A flood at another port delays no save, and nothing passes a request that is about to be saved. |
+| A repeat replaces detached askers. | Its own timeout counts, and closing it withdraws the request. |
+
+A repeat at any port says how long it has waited, and so does an offer to a new parent. That keeps the order of service through a failover.
+
+A saved request is stamped with its connector's *logical time*, and keeps that place whatever its repeats say. No time of day is read.
+
+| Rule | Why |
+|---|---|
+| A leader starts the time after the latest in the part's log, and counts on with its monotonic clock. | New requests follow the saved ones, however long the outage was. |
+| Parts tell their neighbours the time when they greet them, after a jump, and at most every 10 s while they stamp. Each jumps to a later one. | Stamps on different shards compare to within their messages' way. |
+| At a jump, restored requests keep their stamps and grow older. The others keep their ages and are stamped again. | Those were stamped on a time that lagged. |
+| An unsaved rival's place is logged too, after 50 ms. A repeat without one moves the time on until it is behind all that have one. | An age cannot be compared with a stamp once no leader has kept the time. |
+| The repeat of a request that was stamped on arrival tells the time exactly. | The ages that `why` shows then include the outage. |

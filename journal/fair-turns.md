@@ -65,3 +65,16 @@ stalled engine suspects nobody.
 
 Offers were split only at 2 MiB of items, and a new session sent all of them at once: 64 MiB for each connector, which is what the receiver's
 inbox holds before it drops frames. Sketches and cells now count too, and a link has a window of 8 MiB.
+
+## Sharing a shard's time
+
+A turn fires for about 2 ms, and another follows at once if work is left.
+
+| Rule | Why |
+|---|---|
+| Each connector gets a slice of 0.5 ms. One that uses it up waits behind those that did not. | A quiet connector is served in the next turn, however many are busy. |
+| A search that outlasts a turn starts again on another thread, on a snapshot of the ends. Its step fires if its uses and reasons are unchanged. | Costly expressions and large joins delay only their own region. |
+| Such searches share half of the cores, and a connector gets one core on each shard. `why` runs there too. | They cannot crowd out the loop. |
+| A coordinator has about 131,000 holds in flight at most, and 16,000 in a round. | Under overload, requests wait at their ports and rounds stay short. |
+| An offer ends after 1 MiB, and items are offered only while a link has under 8 MiB of offers unread. | A new session cannot overflow its receiver. |
+| A link's session ends at a lost frame, a new leader, or when the failure detector suspects the peer's server. | A stall or a slow frame tears down no tree. |

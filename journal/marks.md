@@ -4,7 +4,7 @@
 history won, and added three rules to the gate for when the date was wrong or missing. Four known losses were left, and `faults/no_silent_loss/foreign_copy_replaces_shard.py` showed a fifth.
 Each came from picking a winner by an order that nothing guarantees.
 
-**Design.** [The architecture](../docs/architecture.md#histories) has the rules. The options that were not built were judged by reasoning, and have no numbers.
+**Design.** [The rules](#histories) are below. The options that were not built were judged by reasoning, and have no numbers.
 
 | Option | Verdict |
 |---|---|
@@ -34,3 +34,18 @@ Unit tests found two more: an unmarked log with higher terms was not taken for a
 **What dates also did.** They kept the terms after `recover` above those that other shards remembered. Survivors now skip 10,000 terms.
 
 **Left.** Logs of earlier releases have no marks. If such disks are rolled back block by block, or copied without their times, nothing shows a fork among them before the upgrade.
+
+## Histories
+
+Every copy starts behind the *gate*: it takes no part until the others have said how far their logs go. Their answers also show whether they share a history. No clock is asked.
+
+| Fact | What follows |
+|---|---|
+| A copy stores its cluster's id. | One of another cluster is set aside, and catches up from empty. |
+| Each term begins with a random *mark*. Snapshots keep the last 512. | Two logs are *forks* if a term's marks differ, or if one has passed an entry that the other knows to be committed, and lacks it. |
+| A copy saves the latest commit that it has heard of, once a term and when it is behind. | It neither leads nor votes below that. If no copy holds it, the group stops. |
+| A folder has a *seal*: a file named after its own birth time. | A copied folder counts as put back until it has caught up. A majority of those stops the group. |
+| A log of an earlier release has no marks. | It counts as a fork of a marked log, and if it was put back, of an intact one. |
+
+A fork is set aside if a majority serves without it. So it is if every majority includes an intact copy of the other side, and the fork was put back, is no member,
+or knows of no commit that they lack. Otherwise the group stops until the right files are back, or `recover` names a side. What is set aside stays in `groups/shard-N.set-aside-K`.

@@ -115,3 +115,13 @@ Both counts were meant to fall, and both rose. Constants are `static final` numb
 | `cluster` | 8,968 | 14,206, with moves, load and the balancer |
 | `server` and `client` | 8,071 | 9,634 |
 | Timing constants in these | 154 | 221 |
+
+## Threads
+
+A server has one loop. Each cycle reads the sockets, runs Raft and the engines, and flushes. Raft has no thread or clock: messages and ticks go in, and messages and writes come out.
+
+| Work | Runs |
+|---|---|
+| Writes and fsyncs | On disk threads |
+| Engines and state machines | On *strands* inside the cycle. If one stays away for 20 to 40 ms, a standby thread takes the loop over, so heartbeats never wait for it. |
+| A busy strand, and clients' sockets | On threads of their own, if the server has more than two cores. With two, only a strand that works for 30% of the time. |

@@ -84,3 +84,17 @@ A [late copy](#late-requests) of a `resume` without `generation` looks like a ne
 | A delayed copy of a waiting request starts its timeout afresh. | It looks like a repeat, whose timeout runs from its arrival. | |
 | A close behind over 30 pipelined HTTP requests is noticed up to 2 s late. | It lies behind bytes that the server has no room to read. | Pipeline fewer. |
 | An idle session of a 0.2.0 library that never resumed can rejoin a name that was taken over, as a new one can. If it resumes or repeats a request, it is told which release it needs. | Its reconnect has the same bytes as a first opening by 0.3.0's. | Upgrade the library first. |
+
+## Late copies
+
+| Rule | Why |
+|---|---|
+| Each resume or erasure begins a saved *generation* of the client's name. Every HTTP request and later stream shows its own, which the leader only compares. A feed ends with it. | Nothing acts late, and no clock is asked. |
+| The client picks the number, and all its attempts to resume share it. | A session never ends itself. |
+| A port keeps up to 1,024 tombstones: for names without a ledger, and for generations that were replaced. | An erased name keeps out its late copies, and a late resume cannot end its successor. |
+| A dropped tombstone's name goes into a growing Bloom filter. An opening that finds it there draws a new tombstone. | No erasure is ever forgotten, and a false hit only asks for a `resume`. |
+| A first opening shows which generation it *follows*, and learns that by failing once. The server does so for a plain HTTP `resume`, unless it has just stood still. | A late copy of an opening shows an old one. |
+| A resume or a library's writer *pins* its name's ledger, which then stays though nothing is settled. | A generation for an unknown name can be refused, with or without a tombstone. |
+| Pins are counted. A session's first stream adds one, and a library that closes an unused session takes it out with `leave`. | Unused names do not fill the port, and a session that shares the name keeps its own pin. |
+| A generation is good only with the id of the cluster that gave it. | A restored cluster has the same generations, and may be behind their clients. |
+| An admin change names its subject's version, which the catalog replaces before the change acts. It keeps the last 256 answers. | A late `undeploy` cannot drop the next deployment's items. |

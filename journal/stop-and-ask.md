@@ -4,7 +4,7 @@
 A restarted shard waited 3 s for the catalog, or not at all if a copy had seen it served within 6 s. Each fix to those guesses left a case:
 `later_server_revives_abandoned_history`, `era_outlives_clock_error`, `restored_servers_run_part_that_left --blocks` and `restored_catalog_deletes_copies --health`.
 
-**Decision.** Evidence stops a shard, and only `adopt` or `recover` makes it go on. [architecture.md](../docs/architecture.md#the-catalogs-history) has the rules.
+**Decision.** Evidence stops a shard, and only `adopt` or `recover` makes it go on. [The rules](#the-catalogs-history) are below.
 The rejected options below were reasoned about, and not built.
 
 | Question | Chosen | Rejected |
@@ -57,3 +57,17 @@ again, and a step that crossed into another shard may be left half done. If two 
 Erase the lost servers' data folders before they can ever start again: two old copies that find each other would run a second version of the shard.
 The recovered shard gets new copies by itself.
 If one server is all that is left, restart it only with [seeds that answer](../docs/operations.md#folders-that-were-put-back), or with none.
+
+## The catalog's history
+
+| Rule | Why |
+|---|---|
+| The catalog's first leader after a start raises its version by a random amount (`History`). | Two histories of one backup share no later version, so a heartbeat's version shows a rollback. |
+| A view that the log lacks stops the catalog (`Rollbacks`), unless its server has been in this history since, or `recover` has run. | The first is evidence of a loss. The others are one old folder. |
+| A server whose folder is a copy, or whose address is new, starts in `Quarantine`. | Its stored addresses may be those of a cluster that still runs. |
+| A shard whose copies have all restarted waits for the catalog's servers (`StartCheck`), and stops if it has missed an order. | A part may have left it. |
+| After most of a shard's copies have restarted, it hears its neighbours before any client. It logs a stop that they cause, or that there was none. | It must not answer from a lost state, also after a failover. |
+| A copy whose shard has no leader or is stopped reads its neighbours' revisions from its log, and tells them each second (`RevisionReports`). | One server within reach is enough to show a rollback. |
+| Evidence of a rollback names the recovery under which it arose, and the catalog knows which recovery a shard has logged (`Recoveries`). | `adopt` and `recover` cover the losses before them, and no later one. |
+| Rows of undeployed names that keep nothing go up to a *horizon*, behind the latest 512 (`Pruning`). An older view is sent whole tables. | A delta cannot show a row that is gone. |
+| A copy is deleted only by a catalog that has had the view which assigned it, and no new shard takes an id of which files exist. | A recovered catalog may have forgotten both. |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`trace` shows each step of a connector, or counts it in `skipped` (docs/operations.md, "Reading status").
+"""`trace` shows each step of a connector, or counts it in `skipped` (journal/showing-backlogs.md).
 
 One writer puts about 200 items a second, far below the trace's limit, while the connector is moved. Each acknowledged
 put must be shown or counted. `--event change` redeploys it, `--event pause` pauses the server that serves the trace,
