@@ -1,0 +1,146 @@
+# Journal
+
+Each page here is one design decision: the problem, the options with their numbers, what failed, and the choice. A page tells how things stood when it
+was written, with the names of that time. [Architecture](../docs/architecture.md) describes today's code.
+
+[bugs/](bugs) has a page for each bug, named after its symptom. [attempts/](attempts) has the code of designs that were dropped.
+
+## Connectors and their meaning
+
+- [Treo: what to accept](treo-front-end.md): which quirks of the reference compiler are kept.
+- [How automata are represented](automata.md): a search for steps, in place of a table of transitions.
+- [The meaning of "only if it must"](context-dependence.md): when a `lossy` may lose, and a low input flow.
+- [Chains of fifos run as one buffer](fifo-fusion.md): no steps for hidden moves.
+- [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
+- [Blaming the item at fault](blaming-the-item-at-fault.md): which item pays when an expression fails.
+- [Where unpinned nodes go](placement.md): cutting the fewest wires.
+
+## Steps across shards
+
+- [How fragments negotiate a step](negotiation.md): offers and rounds between neighbours.
+- [The textbook negotiation, built and measured](textbook-negotiation.md): the usual protocol, compared with ours.
+- [Negotiation by loans](loans.md): only an end's holder plans on it.
+- [Folds](folds.md): many ports offered as one end.
+- [Voting before the share is saved](early-votes.md): taking the voter's commit off a round's path.
+- [One commit for a cut step, without false doubt](parallel-commit.md): early votes that do not stop a port.
+- [One instant for a step across a cut](one-instant.md): all that a step relies on holds at once.
+- [A buffer that negotiated steps fill](buffer-beside-a-cut.md): a split buffer's rate across sites.
+- [The engine's packages](engine-layout.md): layers in place of a cycle.
+
+## Waiting and order
+
+- [Durable waiting](durable-waiting.md): requests that outlive their leader.
+- [Which endings withdraw a saved request](withdrawals.md): a client's own close, and no server's failure.
+- [Saved requests are ordered by a logical time](logical-time.md): order without the time of day.
+- [A timeout is refused only on a verdict](timeouts-await-a-verdict.md): no refusal while partners wait.
+
+## Replication and storage
+
+- [A Raft of our own](own-raft.md): why a library would not do.
+- [The log store](log-store.md): the files, and torn or full disks.
+- [Storage errors and damage](storage-errors.md): failed fsyncs and damaged files.
+- [Failover of a Raft group](failover.md): a new leader soon, with no false alarm.
+- [The restart gate](restart-gate.md): a copy catches up before it votes.
+- [Restarting while the third copy is away](two-copies-serve.md): when one other copy is enough.
+- [A slow server gives up its leads](slow-servers.md): leaders that are slow but alive.
+- [The catalog, and finding leaders without it](catalog.md): members and deployments, off the path of steps.
+
+## Rollbacks and backups
+
+- [Marks tell histories apart](marks.md): equal terms and indexes need not be equal entries.
+- [A split buffer saves its credit, and neighbours prove a rollback](neighbours-as-evidence.md): telling an outage from a loss.
+- [A cluster that may have lost something stops and asks](stop-and-ask.md): no winner is picked without an operator.
+- [Evidence of a rollback names its recovery](evidence-names-its-recovery.md): which loss a command has accepted.
+- [Backups and restores](backups.md): one instant across all shards.
+
+## Changes, moves and upgrades
+
+- [Which buffer gets the items in a change](redeploy-matching.md): by structure, since names shift.
+- [A change keeps its ports open](change-keeps-ports-open.md): requests that come during a change count.
+- [A change waits for the streams that it redirects](change-awaits-streams.md): the race with the first step.
+- [Admin changes name their version](admin-versions.md): a late call does nothing.
+- [Moving a running part](live-moves.md): no redeploy to change servers.
+- [Balancing by measured load](balancing.md): what moves, and when.
+- [Upgrading one server at a time](rolling-upgrades.md): two releases in one cluster.
+- [Data of earlier releases is converted once](converting-old-data.md): no old rules in live code.
+
+## Memory, disks and isolation
+
+- [Counting memory, and holding back before the heap fills](memory-accounting.md): what a shard counts.
+- [Memory that nobody had reserved](unreserved-memory.md): what a soak test found.
+- [One plan for a server's memory](one-plan-for-memory.md): shares that add up to one heap.
+- [Bounding the buffers of gRPC streams](stream-buffers.md): a limit on their sum.
+- [Fair turns](fair-turns.md): a costly connector does not stop its neighbours.
+- [Backlogs on disk](backlogs-on-disk.md): buffers that outgrow the heap.
+- [Chunks on copies](chunks-on-copies.md): a copy that has the log but lacks files.
+- [Backlogs in moves, changes and backups](backlogs-in-transit.md): the files travel too.
+- [The disk's limits](disk-limits.md): holding writers back before a disk fills.
+- [Showing backlogs](showing-backlogs.md): what an operator sees.
+
+## Clients
+
+- [The doors to a port: gRPC and HTTP](client-api.md): one meaning for both protocols.
+- [The Python and TypeScript clients](client-libraries.md): three languages that behave alike.
+- [Installing the clients](client-packaging.md): `pip` and `npm`.
+- [How the client batches](client-batching.md): fewer messages.
+- [How the client leaves a silent server](client-failover.md): noticing a pause without a reset.
+- [Telling a slow transfer from a dead socket](slow-transfers.md): large values on thin links.
+- [A stream is relayed to a leader that its client cannot reach](relayed-streams.md): load balancers and forwarded ports.
+- [Reused names](reused-names.md): a name's numbers mean one thing.
+- [Requests carry their generation](requests-carry-generations.md): nothing acts after a `resume` or `forget`.
+- [Erased names are kept for good](erased-names.md): a late put never fires twice.
+- [Java's futures are plain futures](plain-futures.md): no promise of order among handlers.
+- [Workers, and names that expire](workers.md): sessions for `jobs` that leave nothing behind.
+
+## The network, security and the console
+
+- [Traffic between servers](peer-transport.md): large messages beside heartbeats.
+- [BBR stalls a busy link every ten seconds](congestion-control.md): the stall, and how it is avoided.
+- [Credentials](credentials.md): checks that need no catalog.
+- [Renewing certificates without a restart](renewing-certificates.md): on all three ports.
+- [The console](console.md): live pictures with no build step.
+
+## Speed
+
+- [The baseline](baseline.md): the commit against which speed is measured.
+- [Where the time went after the baseline](speed.md): the first profiles.
+- [One loop for sockets, Raft and the engine](one-loop.md): no thread hops for a put.
+- [One loop on a machine with cores to spare](one-machine.md): when a server needs more threads.
+- [When a shard takes a turn](pacing.md): few records, without a fixed tick.
+- [Batching before the machine is full](pressure.md): holding p99 on small machines.
+- [Overload, and what the fault tests found](overload-and-faults.md): a load that cannot be held.
+- [The cost of a put](cost-of-a-put.md): trimming a flat profile.
+- [The regression of 0.3.0, and the cheap gains](cheap-gains.md): winning back a lost rate.
+- [Paying for each batch](pay-per-batch.md): work for each message in place of each put.
+- [Runs of steps](runs-of-steps.md): many like steps as one.
+- [Runs of steps on 80 small machines](runs-on-small-machines.md): whether the gain carries over.
+- [What limits Quaymark on one machine](limits-of-one-machine.md): idle cores and slow seconds.
+- [Followers feed a hot connector's readers](follower-delivery.md): sparing the leader's network.
+- [What separate machines showed](real-machines.md): what one machine had hidden.
+- [Many servers on few machines](crowd.md): the cost of an idle server.
+- [Overload, peak rate and light load on `handoff`](handoff.md): the plain queue.
+- [The funnel's waits](funnel.md): 400 writers at one merger.
+- [Forty hops](corridor.md): one step along a long route.
+- [Workloads of other shapes](shapes.md): loads that differ from Quaymark.
+- [The Python client's rate](python-speed.md): small items through blocking calls.
+- [How fast a short command starts](start-up-time.md): the cost of loading classes.
+
+## Testing
+
+- [Testing the protocol: a model and a simulator](simulation.md): rare faults, many times a second.
+- [Simulating the real Raft](raft-simulation.md): the product's own core under seeds.
+- [What rare seeds found in the negotiation](rare-seeds.md): failures among a million.
+- [Checking histories](history-check.md): guessing hidden moves from what clients saw.
+- [Checking a run while it is under load](live-check.md): exactly once, for hundreds of millions of items.
+- [How the load generator measures without keeping items](load-generator.md): checking every byte.
+- [Delays and partitions for a local cluster](fault-proxy.md): a network without root.
+
+## Reviews by models
+
+- [A check from outside](independent-check.md): the audit, written from the docs alone.
+- [A review of the finished code](review.md): bugs found by reading.
+- [A check of workers, rows on disk and relays](check-of-workers-and-relays.md): runs aimed at new code.
+- [The tests that changed after 0.2.0](changed-tests.md): whether each replacement is as strict.
+- [What became of the findings that had no script](findings-without-a-script.md): which were real.
+- [Where the documents narrow the promises](exceptions.md): what became of each exception.
+- [Why these limits are by design](limits-by-design.md): the reasons behind the manual's limits.
