@@ -47,3 +47,19 @@ A wrong guess was that the place would simply be there. A client that has settle
 | Limit | Reason |
 |---|---|
 | After a failover, an unsaved request may fall behind a saved one that came within 0.1 s of it. Requests that reach shards which have restarted and are out of touch have no order. | Only the log outlives a leader, and shards share no clock. |
+
+## Ages leave out their way
+
+An unsaved request's place rested on two ages: the one in its repeat, and the one in its fragment's offer. Each is read later than it was written, by over a second at a server that has just started. With puts 0.4 s apart,
+`folded_order_and_blame` served them out of order 9 times in 12 after all servers were killed, and 2 in 12 after a leaf was cut off.
+
+So the rule for rivals of saved requests now holds for all rivals: a place is logged after 50 ms. Offers give the stamp in place of the age, and a mirror keeps it through jumps of the time.
+
+| Option | Verdict |
+|---|---|
+| Add half a round trip to each age | The delay lies in one direction's queue. |
+| Log every waiting request's place | Each item of a slow queue would cost a third record, though its one reader has no rival. |
+| Keep stamps only in the chosen mirrors | Tried: 1 of 900 seeds failed, where a shortcut's mirror was chosen after the jump. |
+| Tell the time every 10 s, as before | Tried: 1 of 10 on real servers. A time lags by its message's way, and a part that lagged never asked. Parts that stamp now ask each second. |
+
+A request that had not been logged when its leader fell, or was sent during the outage, still goes by its age, behind all others.

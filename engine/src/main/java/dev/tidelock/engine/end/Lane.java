@@ -44,6 +44,9 @@ public abstract class Lane {
     public boolean offeredClosing;
     public boolean offeredMore;
 
+    /** Its {@link #since} when an offer last gave that as a logical time. */
+    public long offeredSince = Long.MIN_VALUE;
+
     protected Lane(LiveEnd end, int id) {
         this.end = end;
         this.id = id;
@@ -152,12 +155,25 @@ public abstract class Lane {
 
     public void backdateTo(long earlier) {
         if (isFree() && earlier < since) {
-            end.unlist(this);
-            end.list(this, earlier);
+            dateTo(earlier);
+        }
+    }
+
+    /** The logical time has jumped, so what was offered of this lane's place may have another stamp now. */
+    public void noteTimeJump() {
+        if (isFree() && offeredSince == since) {
             ageUnreported = true;
             end.region.report(this);
-            end.changed();
         }
+    }
+
+    /** Gives a free lane the place that it would have if it had waited since that ticket. */
+    protected void dateTo(long ticket) {
+        end.unlist(this);
+        end.list(this, ticket);
+        ageUnreported = true;
+        end.region.report(this);
+        end.changed();
     }
 
     protected void goToBack() {

@@ -49,8 +49,9 @@ public abstract class Region {
 
     private final int firstEnd;
     private final boolean readsItems;
+    private final boolean hasRivalWriters;
+    private final boolean hasRivalReaders;
     private final Chore run;
-    private @Nullable Set<End.Kind> savingKinds;
     private List<Consumer<Search>> awaitingRun = List.of();
     private List<Runnable> awaitingChange = List.of();
 
@@ -62,6 +63,9 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
+        this.hasRivalWriters = !fragment.cuts().isEmpty() || hasSeveral(fragment, End.Kind.PUT);
+        this.hasRivalReaders = !fragment.cuts().isEmpty()
+                || (hasSeveral(fragment, End.Kind.TAKE) && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)
@@ -134,15 +138,20 @@ public abstract class Region {
         return !own.fragment.cuts().isEmpty();
     }
 
-    /** Whether one of this fragment's ports of that kind saves its requests. */
-    public boolean savesAt(End.Kind kind) {
-        if (savingKinds == null) {
-            savingKinds = own.fragment.ends().stream()
-                    .filter(end -> end.kind().port() && part.store.savesAt(end.name()))
-                    .map(End::kind)
-                    .collect(Sets.toImmutableEnumSet());
-        }
-        return savingKinds.contains(kind);
+    /** Whether a step may have to choose between two ports of that kind. Readers that only get copies never compete. */
+    public boolean mayChooseAmong(End.Kind kind) {
+        return kind == End.Kind.PUT ? hasRivalWriters : hasRivalReaders;
+    }
+
+    private static boolean hasSeveral(Fragment fragment, End.Kind kind) {
+        return fragment.ends().stream().filter(end -> end.kind() == kind).count() > 1;
+    }
+
+    private static boolean onlyPassesOn(Fragment.Atom atom) {
+        return switch (atom.primitive()) {
+            case Primitive.Sync _, Primitive.Filter _, Primitive.Transformer _ -> true;
+            default -> false;
+        };
     }
 
     /** Has the source's {@link Sample} renewed, now or in later turns. */

@@ -207,6 +207,11 @@ final class MirrorEnd extends LiveEnd {
         /** The cursor has passed the requests below this index, which their home is about to refuse. */
         private long dismissedLimit = Long.MIN_VALUE;
 
+        /** The last offered stamp, and the place that the lane got from it. */
+        private long stampNanos;
+
+        private long stampedSince = Long.MIN_VALUE;
+
         MirrorLane(int id, long position) {
             super(MirrorEnd.this, id);
             items = new Ring<>(position);
@@ -241,8 +246,28 @@ final class MirrorEnd extends LiveEnd {
             if (servedByOthers && isFree()) {
                 goToBack();
             }
-            if (offer.getWaitedNanos() > 0) {
+            if (offer.hasSinceNanos()) {
+                stampNanos = offer.getSinceNanos();
+                dateByStamp();
+            } else if (offer.getWaitedNanos() > 0) {
                 backdate(offer.getWaitedNanos());
+            }
+        }
+
+        @Override
+        public void noteTimeJump() {
+            if (since == stampedSince) {
+                dateByStamp();
+            }
+            super.noteTimeJump();
+        }
+
+        /** A later stamp corrects an earlier one, but costs no place that the lane has got otherwise. */
+        private void dateByStamp() {
+            long ticket = Math.min(region.part.clock.ticketOf(stampNanos), region.context.ticket());
+            if (isFree() && (ticket < since || since == stampedSince)) {
+                stampedSince = ticket;
+                dateTo(ticket);
             }
         }
 

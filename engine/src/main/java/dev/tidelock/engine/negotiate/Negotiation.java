@@ -177,6 +177,15 @@ public final class Negotiation {
         offers.report(lane);
     }
 
+    /** See {@link Lane#noteTimeJump}. */
+    public void noteTimeJump() {
+        subtree.allPieces()
+                .flatMap(piece -> piece.offeredEnds().stream())
+                .flatMap(end -> end.lanes().stream())
+                .toList()
+                .forEach(Lane::noteTimeJump);
+    }
+
     public void noteSettled() {
         if (view != null && view.scope.hasShared()) {
             region.schedule();

@@ -248,7 +248,12 @@ final class Offers {
         Messages.LaneOffer.Builder offer =
                 Messages.LaneOffer.newBuilder().setLane(lane.id).setPosition(position);
         if (lane.ageUnreported && lane.isFree()) {
-            offer.setWaitedNanos(region.context.ticket() - lane.since);
+            if (region.part.clock.isInUse()) {
+                lane.offeredSince = lane.since;
+                offer.setSinceNanos(region.part.clock.stamp(lane.since));
+            } else {
+                offer.setWaitedNanos(region.context.ticket() - lane.since);
+            }
             hurry(Urgency.NOW);
         }
         lane.ageUnreported = false;

@@ -42,6 +42,11 @@ final class Subtree {
         return pieces.get(shard);
     }
 
+    /** With the mirrors that may yet be chosen. */
+    Stream<Piece> allPieces() {
+        return Stream.concat(Stream.of(region.own), mirrors.values().stream().flatMap(offered -> offered.values().stream()));
+    }
+
     Stream<MirrorEnd> mirrorEnds() {
         return pieces().stream().skip(1).flatMap(piece -> piece.ends.stream()).map(MirrorEnd.class::cast);
     }

@@ -24,8 +24,8 @@ public final class LogicalClock {
     /** By so much a restored request stays ahead of one that came after it. Ages lose their messages' way as they cross shards. */
     private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Monotonic clocks drift apart by about the least jump in this time. */
-    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A time lags by its message's way, so parts that stamp compare theirs this often, and one slow message is soon made up for. */
+    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final LivePart part;
     private final Context context;
@@ -52,7 +52,7 @@ public final class LogicalClock {
         this.firstTicket = context.ticket();
         this.report = new Chore(
                 context.reporting::add,
-                () -> part.partLocations.neighbours().forEach(neighbour -> tell(neighbour, false)));
+                () -> part.partLocations.neighbours().forEach(neighbour -> tell(neighbour, true)));
         this.latestStamp = part.store.ends().stream()
                 .flatMap(end -> end.ledgers().stream())
                 .flatMap(ledger -> ledger.savedPlace().stream())

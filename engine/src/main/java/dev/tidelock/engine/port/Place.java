@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a {@link ClientLane}'s place in the order of service through failovers and changes.
  *
- * <p>A saved request's place is logged with it, as a stamp of the {@link LogicalClock}. A repeat only says how long it has waited, which
- * cannot be compared with a stamp once no leader has kept the time. So the places of unsaved rivals are logged too, and a repeat
- * that has none came after all that have.
+ * <p>A place is logged as a stamp of the {@link LogicalClock}: with its request if that is saved, and otherwise if it has rivals. A repeat
+ * only says how long it has waited. That leaves out its own way, which is long at a server that has just started, so it places only a
+ * request that has no stamp. Such a one came after all that have.
  */
 final class Place {
     /** An unsaved request's place is logged once it has been first for so long, so that a client in full flow writes none. */
@@ -70,7 +70,7 @@ final class Place {
         inherited = null;
         Effect.Since place = restored();
         if (place == null) {
-            if (lane.port.mayHaveSavedRivals() && clock().beganAfter(sentTicket)) {
+            if (lane.port.mayHaveRivals() && clock().beganAfter(sentTicket)) {
                 clock().noteUnplaced(sentTicket);
             }
             lane.backdateTo(sentTicket);
@@ -103,6 +103,10 @@ final class Place {
         boolean unserved = timedSeq == lane.position();
         timedSeq = NO_SEQ;
         if (unserved) {
+            // The port's oldest may have had no rival when it came.
+            if (lane.port.first() instanceof ClientLane oldest) {
+                oldest.place.save();
+            }
             save();
         } else {
             noteChange();
@@ -116,9 +120,8 @@ final class Place {
         return restored;
     }
 
-    /** Whether a saved request may be its rival. */
     private boolean isContested() {
-        return clock().isInUse() && lane.port.mayHaveSavedRivals();
+        return lane.port.freeLanes > 1 || lane.port.region.mayChooseAmong(lane.port.kind());
     }
 
     private boolean isSaved() {

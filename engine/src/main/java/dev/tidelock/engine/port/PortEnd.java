@@ -60,9 +60,9 @@ public final class PortEnd extends OwnEnd {
         return kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 
-    /** Whether its region may have a port of its direction that saves requests. */
-    boolean mayHaveSavedRivals() {
-        return region.isCut() || region.savesAt(kind());
+    /** Whether a step may have to choose between one of its requests and another client's. */
+    boolean mayHaveRivals() {
+        return lanes().size() > 1 || region.mayChooseAmong(kind());
     }
 
     boolean savesRequests() {

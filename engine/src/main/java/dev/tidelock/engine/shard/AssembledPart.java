@@ -81,7 +81,10 @@ final class AssembledPart {
                 .forEach(pledge -> region(pledge.round().region()).commit().recover(pledge));
         store.commits()
                 .forEach(commit -> region(commit.round().region()).commit().recover(commit));
-        live.clock.onJump(() -> forEachClient(ClientLane::saveChanges));
+        live.clock.onJump(() -> {
+            forEachClient(ClientLane::saveChanges);
+            cutRegions().forEach(region -> region.negotiation().noteTimeJump());
+        });
         if (live.isOpen()) {
             forEachClient(ClientLane::start);
         }

@@ -65,6 +65,34 @@ class SavedOrderTest {
         assertServedInOrder();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 185})
+    void unsavedRequestsKeepTheirOrderHoweverSlowlyRepeatsAndOffersTravel(int seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        cluster = new Lockstep(
+                "(a, b, c, low, out) { sync(a, m) sync(b, m) sync(m, high) sync(c, high) sync(high, out) sync(low, out) }",
+                seed % 10 == 0 ? TOGETHER : placement(random));
+        cluster.clocks = random.split();
+        List<String> ports = random.ints(6, 0, seed % 20 == 0 ? 1 : 3).mapToObj(WRITERS::get).toList();
+        ports.forEach(this::put);
+        cluster.shards().forEach(shard -> cluster.host(shard).paused = true);
+        cluster.run(3000);
+        for (int shard : cluster.shards()) {
+            cluster.restart(shard);
+            cluster.host(shard).distance = random.nextInt(400);
+        }
+        List<Integer> numbers = new ArrayList<>(List.of(1, 2, 3, 4, 5, 6));
+        Collections.shuffle(numbers, random);
+        for (int number : numbers) {
+            int waitedMillis = 3000 + 100 * (7 - number + numbers.indexOf(number));
+            repeat(ports.get(number - 1), number, (waitedMillis - random.nextInt(800)) * Clock.MILLISECOND);
+        }
+        cluster.run(5000);
+        cluster.shards().forEach(shard -> cluster.host(shard).distance = 0);
+
+        assertServedInOrder();
+    }
+
     @Test
     void thoughClocksHaveDriftedApart() {
         cluster = new Lockstep(MERGER, "a=1 b=0 c=2 m=3 high=0 low=0 out=0");
