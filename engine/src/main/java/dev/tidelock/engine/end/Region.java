@@ -44,6 +44,9 @@ public abstract class Region {
     public final boolean emptiesBuffers;
     public final Piece own;
 
+    /** Whether its puts may be on their way into a buffer or a cell. */
+    public final boolean mayStoreItems;
+
     /** Its ends of buffers that have been long enough to use the disk. */
     public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
@@ -63,6 +66,7 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
+        this.mayStoreItems = !fragment.cuts().isEmpty() || fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.CELL || (end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE));
         this.hasRivalWriters = !fragment.cuts().isEmpty() || hasSeveral(fragment, End.Kind.PUT);
         this.hasRivalReaders = !fragment.cuts().isEmpty()
                 || (hasSeveral(fragment, End.Kind.TAKE) && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));

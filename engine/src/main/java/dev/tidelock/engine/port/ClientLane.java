@@ -347,7 +347,7 @@ public final class ClientLane extends Lane {
     }
 
     void noteUnserved(Request request) {
-        if (request.value != null) {
+        if (request.value != null && port.region.mayStoreItems) {
             port.sample().noteUnserved(request.value);
         }
     }
