@@ -129,15 +129,23 @@ public interface Admin {
     List<PartReport> report();
 
     /** Lists up to {@code limit} items of a cell, or of a buffer whose reading end is here, oldest first, once they are saved. */
-    default void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
-        items(deployment, buffer, null, limit, saved);
-    }
+    void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
 
-    /** With a key, as JSON text, only what a join or jobs holds for that. */
-    void items(long deployment, String buffer, @Nullable String key, int limit, Consumer<List<Value>> saved);
+    /** An item in one of a keyed buffer's queues. */
+    record Bookmark(int queue, long index) {}
+
+    /** {@code next} is where the search goes on, or null if it is over. */
+    record Found(List<Value> items, @Nullable Bookmark next) {}
+
+    /** Lists what a join or jobs holds for a key, which is JSON text. Each call searches only a part of a long backlog. */
+    void find(long deployment, String buffer, String key, @Nullable Bookmark from, int limit, Consumer<Found> saved);
 
     /** A run of a fifo's items, and the numbers of its first and of the buffer's next, as {@link Stock#front} counts. */
-    record Page(long first, List<Value> items, long end) {}
+    record Page(long first, List<Value> items, long end) {
+        public boolean has(long number) {
+            return number >= first && number < first + items.size();
+        }
+    }
 
     /** Lists a fifo's items from that number on, or from its oldest. Returns false if its reading end is not here. */
     boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved);

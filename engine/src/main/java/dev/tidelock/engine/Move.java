@@ -2,7 +2,7 @@ package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.End;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a {@link Stock}, or a run of a buffer's items, to an end of the next deployment.
@@ -12,9 +12,15 @@ import java.util.List;
  *     is the number of the first item that goes here, as {@link Stock#front} counts.
  * @param count of the buffer's items that go here
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
- * @param letters sealed dead letters, whose items follow those
+ * @param letter a dead letter of this stock, whose item follows those
  */
-public record Move(End.Kind kind, String name, int end, long skip, long count, long total, List<ByteString> letters) {
+public record Move(End.Kind kind, String name, int end, long skip, long count, long total, @Nullable Letter letter) {
+    /**
+     * @param number as {@link Admin#page} counts
+     * @param sealed empty until the server of its shard has read it, since an export reads no disk
+     */
+    public record Letter(long number, ByteString sealed) {}
+
     /** For a port that the new deployment lacks. Its stock is kept, and a later deployment can have it. */
     public static final int NO_END = -1;
 
@@ -24,7 +30,11 @@ public record Move(End.Kind kind, String name, int end, long skip, long count, l
     public static final long INTO_CELL = -2;
 
     public Move(End.Kind kind, String name, int end, long skip, long count, long total) {
-        this(kind, name, end, skip, count, total, List.of());
+        this(kind, name, end, skip, count, total, null);
+    }
+
+    public Move with(Letter read) {
+        return new Move(kind, name, end, skip, count, total, read);
     }
 
     public static Move whole(Stock stock, int end) {

@@ -1,5 +1,7 @@
 package dev.tidelock.cli.command;
 
+import java.util.stream.Stream;
+import com.google.common.collect.Streams;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.model.Json;
@@ -50,8 +52,10 @@ final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        // Values come as text, and are printed as they stand: parsing one could change it.
-        Inspect.Reply reply = cluster.call("inspect", new Inspect(connector, limit, true, key), Inspect.Reply.class);
+        Inspect.Reply reply = page(null);
+        while (reply.next() != null) {
+            reply = joined(reply, page(reply.next()));
+        }
         Output.noteIfUnconfirmed(reply.unconfirmed());
         if (output.json) {
             Output.line(Output.oneLine(Json.write(reply).toStringUtf8()));
@@ -60,6 +64,29 @@ final class InspectCommand implements Callable<Integer> {
         }
         reply.unreachable().forEach(part -> Output.note("Left out: " + part));
         return reply.unreachable().isEmpty() ? 0 : Failure.UNKNOWN;
+    }
+
+    private Inspect.Reply page(Inspect.@Nullable Rest after) {
+        // Values come as text, and are printed as they stand: parsing one could change it.
+        return cluster.call("inspect", new Inspect(connector, limit, true, key, after), Inspect.Reply.class);
+    }
+
+    private Inspect.Reply joined(Inspect.Reply first, Inspect.Reply more) {
+        return new Inspect.Reply(
+                first.connector(),
+                Streams.zip(first.buffers().stream(), more.buffers().stream(), this::joined).toList(),
+                first.cells(),
+                first.deadLetters(),
+                first.ports(),
+                Stream.concat(first.unreachable().stream(), more.unreachable().stream()).distinct().toList(),
+                first.unconfirmed() || more.unconfirmed(),
+                more.next());
+    }
+
+    private Inspect.BufferContent joined(Inspect.BufferContent first, Inspect.BufferContent more) {
+        Stream<Inspect.Item> items = Stream.concat(first.items().stream(), more.items().stream());
+        return new Inspect.BufferContent(
+                first.name(), first.fill(), first.capacity(), (limit == 0 ? items : items.limit(limit)).toList());
     }
 
     private void print(Inspect.Reply reply) {

@@ -158,10 +158,9 @@ public final class AdminDispatcher implements ClusterAdmin {
                 .catalog()
                 .requireDeployed(request.connector())
                 .layout();
-        return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.QUESTION,
-                Letters.HEAP_BYTES,
-                () -> inspector.letters(layout).list(request));
+        try (WorkPool.Lease memory = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.QUESTION, 0)) {
+            return inspector.letters(layout).list(request, memory);
+        }
     }
 
     @Override

@@ -87,22 +87,18 @@ final class Inspector {
         }
         inspecting.acquireUninterruptibly();
         try {
-            return inspect(
-                    deployment,
-                    limit,
-                    request.key() == null ? null : Keys.named(request.key()),
-                    request.asText(),
-                    unconfirmed);
+            return inspect(deployment, limit, request, unconfirmed);
         } finally {
             inspecting.release();
         }
     }
 
     private Inspect.Reply inspect(
-            Deployment deployment, int limit, @Nullable String key, boolean asText, boolean unconfirmed) {
+            Deployment deployment, int limit, Inspect request, boolean unconfirmed) {
+        boolean asText = request.asText();
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
-        ItemCensus items = items(layout, ends, limit, key);
+        ItemCensus items = items(layout, ends, limit, request);
         List<Inspect.BufferContent> buffers = layout.buffers().stream()
                 .map(buffer -> content(buffer, ends.fill(buffer.name()), items, asText))
                 .toList();
@@ -122,7 +118,7 @@ final class Inspector {
                         .map(Inspector::clients)
                         .toList(),
                 inWords(Stream.concat(ends.silent().stream(), items.silent().stream())),
-                unconfirmed);
+                unconfirmed, request.key() == null ? null : items.next());
     }
 
     Letters letters(Layout layout) {
@@ -211,13 +207,14 @@ final class Inspector {
         return nodes;
     }
 
-    private ItemCensus items(Layout layout, EndCensus ends, int limit, @Nullable String key) {
+    private ItemCensus items(Layout layout, EndCensus ends, int limit, Inspect request) {
+        String key = request.key() == null ? null : Keys.named(request.key());
         ItemCensus items = new ItemCensus(
                 layout,
                 Stream.concat(layout.buffers().stream(), ends.filledCells().stream())
                         .sorted(Comparator.comparing(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name())))
                         .toList(),
-                ends);
+                ends, request.after());
         items.take(limit, key, calls, leaderCalls, PATIENCE);
         return items;
     }

@@ -1,5 +1,9 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Inspect;
+import java.util.TreeMap;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.LeaderCalls;
@@ -27,15 +31,24 @@ final class ItemCensus {
     private final Map<Layout.BufferPlace, List<Queries.Item>> items = new HashMap<>();
     private final Set<Integer> silent = new LinkedHashSet<>();
     private final Deque<Map.Entry<Layout.BufferPlace, Long>> unasked = new ArrayDeque<>();
+    private final Map<String, Admin.Bookmark> from;
+    private final Map<String, Admin.Bookmark> unfinished = new TreeMap<>();
     private long bytes;
 
-    /** @param buffers those that come first are the last to be left out */
-    ItemCensus(Layout layout, List<Layout.BufferPlace> buffers, EndCensus ends) {
+    /**
+     * @param buffers those that come first are the last to be left out
+     * @param after a {@link #next}, if only that search is to go on
+     */
+    ItemCensus(Layout layout, List<Layout.BufferPlace> buffers, EndCensus ends, Inspect.@Nullable Rest after) {
+        if (after != null && !Long.toString(layout.id()).equals(after.deployment())) {
+            throw new ClusterException(ClusterException.Kind.REFUSED, "the connector was changed meanwhile; inspect it again");
+        }
         this.layout = layout;
+        this.from = after == null ? Map.of() : after.byBuffer();
         for (Layout.BufferPlace buffer : buffers) {
             EndReport cell = ends.get(End.Kind.CELL, buffer.name());
             EndReport end = cell != null ? cell : ends.get(End.Kind.POP, buffer.name());
-            if (end != null && end.waiting() > 0) {
+            if (end != null && end.waiting() > 0 && (after == null || from.containsKey(buffer.name()))) {
                 long held = end.heldBytes() + end.waiting() * Queries.BYTES_AROUND_AN_ITEM;
                 // Twice as much, since other items may have taken their places by now.
                 unasked.add(Map.entry(buffer, Math.clamp(2 * held, LEAST_BYTES_A_BUFFER, MOST_BYTES_A_BUFFER)));
@@ -48,11 +61,14 @@ final class ItemCensus {
             Map<Layout.BufferPlace, Long> wave = nextWave();
             Map<Layout.BufferPlace, Queries.Items> answers = calls.answers(wave.keySet(), buffer -> {
                 var part = new Queries.PartOf(buffer.reader().shard(), layout.id());
-                var question = new Queries.ItemsOf(part, buffer.name(), limit, wave.getOrDefault(buffer, 0L), key);
+                var question = new Queries.ItemsOf(part, buffer.name(), limit, wave.getOrDefault(buffer, 0L), key, from.get(buffer.name()));
                 return leaderCalls.call(part.shard(), Queries.ITEMS, question, patience);
             });
             answers.forEach((buffer, answer) -> {
                 items.put(buffer, answer.all());
+                if (answer.next() != null) {
+ unfinished.put(buffer.name(), answer.next());
+}
                 answer.all().forEach(item -> bytes += item.json().length() + Queries.BYTES_AROUND_AN_ITEM);
             });
             wave.keySet().stream()
@@ -63,6 +79,11 @@ final class ItemCensus {
 
     List<Queries.Item> of(Layout.BufferPlace buffer) {
         return items.getOrDefault(buffer, List.of());
+    }
+
+    /** Null unless a search for a key has more to read. */
+    Inspect.@Nullable Rest next() {
+        return unfinished.isEmpty() ? null : new Inspect.Rest(Long.toString(layout.id()), unfinished);
     }
 
     /** The shards that did not answer. */

@@ -24,7 +24,7 @@ public final class Dead {
      * The cause is null in the letters of earlier releases.
      *
      * @param value as in {@link Inspect.Item}
-     * @param omitted whether the value is too large to be listed or retried
+     * @param omitted whether the value is too large for this server's heap to list
      */
     public record Letter(
             String id,

@@ -1,5 +1,8 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.Map;
+import dev.tidelock.engine.Admin.Bookmark;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
@@ -11,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param limit the most items to show of each buffer; 0 for the default
  * @param asText gives each value as a string with its JSON text, which no parser on the way can alter
  * @param key if not null, only what joins and jobs hold for this key is listed. It is read as JSON if it is a number or has quotation marks.
+ * @param after the {@code next} of the last reply for that key
  */
 public record Inspect(
         String connector,
         int limit,
         boolean asText,
-        @Nullable String key) {
+        @Nullable String key,
+ @Nullable Rest after) {
     public Inspect(String connector, int limit, boolean asText) {
-        this(connector, limit, asText, null);
+        this(connector, limit, asText, null, null);
     }
+
+    /** Where the search for a key goes on in long backlogs. */
+    public record Rest(String deployment, Map<String, Bookmark> byBuffer) {}
 
     /**
      * See {@link Status.Reply} for {@code unconfirmed}.
@@ -34,7 +42,8 @@ public record Inspect(
             BufferContent deadLetters,
             List<PortClients> ports,
             List<String> unreachable,
-            boolean unconfirmed) {}
+            boolean unconfirmed,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rest next) {}
 
     /** A buffer and its oldest items. {@code fill} is null if a shard that may hold some did not answer. */
     public record BufferContent(String name, @Nullable Long fill, int capacity, List<Item> items) {}

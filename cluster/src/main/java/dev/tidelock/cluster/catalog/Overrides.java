@@ -24,14 +24,12 @@ public record Overrides(
      * A dead letter, by its place in the deployment that is changed.
      *
      * @param origin the end by which it left the buffer or cell to which it goes back, or null if it is dropped
-     * @param base64 the sealed letter, if it goes back. The shard that sends it may have it only on disk, which a change never reads.
      */
     public record Letter(
             long deployment,
             String buffer,
             long number,
-            @Nullable String origin,
-            String base64) {}
+            @Nullable String origin) {}
 
     public Overrides {
         letters = Objects.requireNonNullElse(letters, List.of());

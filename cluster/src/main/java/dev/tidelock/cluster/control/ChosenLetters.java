@@ -37,12 +37,10 @@ final class ChosenLetters {
                 }
                 DeadLetter.Cause cause = letter.open().cause();
                 if (!retry) {
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), null, ""));
-                } else if (cause != null && !letter.omitted()) {
-                    String base64 =
-                            Base64.getEncoder().encodeToString(letter.bytes().toByteArray());
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), null));
+                } else if (cause != null) {
                     String origin = requireNonNull(running.lineage()).heirOf(cause.buffer(), cause.deployment());
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin, base64));
+                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin));
                 }
             }
         }

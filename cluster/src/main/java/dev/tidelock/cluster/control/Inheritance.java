@@ -117,15 +117,15 @@ public final class Inheritance {
 
     private record Target(int shard, int end) {}
 
-    /** Of a buffer's items, those that go to the same new buffer. Or some of its dead letters, which are opened. {@code entrance} is their end in a keyed buffer. */
+    /** Of a buffer's items, those that go to the same new buffer. Or one of its dead letters, which is opened. {@code entrance} is its end in a keyed buffer. */
     private record Slice(
             Found from,
             long skip,
             long count,
-            List<ByteString> letters,
+            Move.@Nullable Letter letter,
             @Nullable Target entrance) {
         Slice(Found from, long skip, long count) {
-            this(from, skip, count, List.of(), null);
+            this(from, skip, count, null, null);
         }
 
         long placeOf(Overrides.Letter letter) {
@@ -133,7 +133,7 @@ public final class Inheritance {
         }
 
         boolean has(Overrides.Letter letter) {
-            return from.stock().name().equals(letter.buffer()) && placeOf(letter) >= 0 && placeOf(letter) < count;
+            return from.stock().kind() == End.Kind.POP && from.stock().name().equals(letter.buffer()) && placeOf(letter) >= 0 && placeOf(letter) < count;
         }
     }
 
@@ -353,8 +353,7 @@ public final class Inheritance {
         if (from == null) {
             return;
         }
-        List<ByteString> sealed =
-                List.of(ByteString.copyFrom(Base64.getDecoder().decode(letter.base64())));
+        var sealed = new Move.Letter(letter.number(), ByteString.EMPTY);
         if (emptyCells.remove(end)) {
             Target cell = target(End.Kind.CELL, end);
             Stock stock = from.stock();
@@ -397,7 +396,7 @@ public final class Inheritance {
 
     private static long total(List<Slice> filling) {
         return filling.stream()
-                .mapToLong(slice -> slice.count() + slice.letters().size())
+                .mapToLong(slice -> slice.count() + (slice.letter() == null ? 0 : 1))
                 .sum();
     }
 
@@ -489,7 +488,7 @@ public final class Inheritance {
                     skip,
                     slice.count(),
                     index == 0 && slice.entrance() == null ? total : Move.LATER,
-                    slice.letters());
+                    slice.letter());
             send(target.shard(), leg, slice.from(), move);
         }
     }

@@ -1,5 +1,9 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.engine.Admin;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -105,9 +109,41 @@ public final class Exports {
         return piece;
     }
 
+    private List<Move> withLettersRead(Fetch fetch) {
+        List<Move> moves = new ArrayList<>();
+        Map<String, Admin.Page> latestByBuffer = new HashMap<>();
+        for (Move move : fetch.moves()) {
+            if (move.letter() == null) {
+                moves.add(move);
+                continue;
+            }
+            long number = move.letter().number();
+            Admin.Page page = latestByBuffer.get(move.name());
+            if (page == null || !page.has(number)) {
+                page = page(fetch, move.name(), number);
+                latestByBuffer.put(move.name(), page);
+            }
+            moves.add(move.with(new Move.Letter(number, page.items().get((int) (number - page.first())).bytes())));
+        }
+        return moves;
+    }
+
+    private Admin.Page page(Fetch fetch, String buffer, long number) {
+        Admin.Page page = Waiting.result(copies.requireHost(fetch.shard()).<Admin.Page>ask((engine, done) -> {
+            if (!engine.admin().page(fetch.deployment(), buffer, number, Letters.MOST_IN_A_RUN, done::complete)) {
+                done.complete(new Admin.Page(number, List.of(), number));
+            }
+        }));
+        if (!page.has(number)) {
+            throw Waiting.unavailable("shard " + fetch.shard() + " cannot read a dead letter now");
+        }
+        return page;
+    }
+
     private Shipment capture(Fetch fetch) {
+        List<Move> moves = withLettersRead(fetch);
         return Waiting.result(copies.requireHost(fetch.shard()).<Shipment>ask((engine, done) -> {
-            if (!engine.admin().export(fetch.deployment(), fetch.moves(), fetch.portion(), done::complete)) {
+            if (!engine.admin().export(fetch.deployment(), moves, fetch.portion(), done::complete)) {
                 done.completeExceptionally(
                         Waiting.unavailable("shard " + fetch.shard() + " no longer has what was counted there"));
             }

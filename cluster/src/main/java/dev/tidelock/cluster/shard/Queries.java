@@ -52,16 +52,17 @@ public final class Queries {
     /** See {@link Admin#streams}. */
     public record Streams(Map<String, Set<String>> byPort) {}
 
-    /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. See {@link Admin#items} for the key. */
+    /** Asks for a buffer's oldest items, but only for as many as fit in {@code bytes}. See {@link Admin#find} for the last two. */
     public record ItemsOf(
             PartOf part,
             String buffer,
             int limit,
             long bytes,
-            @Nullable String key) {}
+            @Nullable String key,
+ Admin.@Nullable Bookmark from) {}
 
     /** They end after about a megabyte. */
-    public record Items(List<Item> all) {}
+    public record Items(List<Item> all, Admin.@Nullable Bookmark next) {}
 
     /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
     public record Item(String json, boolean opaque) {
@@ -232,22 +233,27 @@ public final class Queries {
 
     private Items items(ItemsOf of) {
         PartOf part = of.part();
-        List<Value> values = look(
-                part.shard(),
-                PATIENCE,
-                (admin, done) -> admin.items(part.deployment(), of.buffer(), of.key(), of.limit(), done::complete));
+        String key = of.key();
+        Admin.Found found = look(part.shard(), PATIENCE, (admin, done) -> {
+            if (key == null) {
+                admin.items(part.deployment(), of.buffer(), of.limit(), all -> done.complete(new Admin.Found(all, null)));
+            } else {
+                admin.find(part.deployment(), of.buffer(), key, of.from(), of.limit(), done::complete);
+            }
+        });
+        List<Value> values = found.items();
         if (values.isEmpty()
                 && ends(part).all().stream().noneMatch(end -> end.name().equals(of.buffer()))) {
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "buffer " + of.buffer() + " has left shard " + part.shard());
         }
         boolean letters = Layout.BufferPlace.isForDeadLetters(of.buffer());
-        return texts(
+        return new Items(texts(
                 of.bytes(),
                 letters
                         ? Lists.transform(
                                 values, value -> DeadLetter.open(value).item())
-                        : values);
+                        : values), found.next());
     }
 
     private Letters.Run letters(Letters.From from) {
@@ -256,10 +262,10 @@ public final class Queries {
             if (!admin.page(part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
                 done.completeExceptionally(Waiting.unavailable("the dead letters have left shard " + part.shard()));
             }
-        }));
+        }), from.mostBytes());
     }
 
-    private static Items texts(long room, List<Value> values) {
+    private static List<Item> texts(long room, List<Value> values) {
         List<Item> texts = new ArrayList<>();
         long bytes = 0;
         for (int i = 0; i < values.size() && bytes < ITEM_BYTES; i++) {
@@ -271,7 +277,7 @@ public final class Queries {
             texts.add(Item.of(value));
             bytes += texts.getLast().json().length();
         }
-        return new Items(texts);
+        return texts;
     }
 
     /** A look that throws has changed nothing, so it fails alone and the term goes on. */

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.deploy;
 
+import java.util.Objects;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
@@ -116,7 +117,7 @@ public final class Stocks {
                 return null;
             } else if (move.total() == Move.INTO_CELL) {
                 run.add(List.of(
-                        new Effect.Use(move.end(), 0, 0, 0, open(move.letters().getFirst()), null)));
+                        new Effect.Use(move.end(), 0, 0, 0, open(Objects.requireNonNull(move.letter())), null)));
             } else if (stored.keyed() != null) {
                 run.add(stored.keyed().describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {
@@ -205,13 +206,11 @@ public final class Stocks {
         return Iterables.concat(
                 move.total() == Move.LATER ? List.of() : List.of(new Effect.Restart(move.end(), -move.total())),
                 items.describe(move.end(), first, first + move.count()),
-                move.letters().stream()
-                        .map(letter -> new Effect.Append(move.end(), open(letter)))
-                        .toList());
+                move.letter() == null ? List.of() : List.of(new Effect.Append(move.end(), open(move.letter()))));
     }
 
-    private static Value open(ByteString letter) {
-        return DeadLetter.open(new Value(letter, true)).item();
+    private static Value open(Move.Letter letter) {
+        return DeadLetter.open(new Value(letter.sealed(), true)).item();
     }
 
     /**

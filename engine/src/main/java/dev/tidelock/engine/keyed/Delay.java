@@ -84,7 +84,7 @@ final class Delay implements Kind {
     @Override
     public void list(@Nullable String key, Listing listing) {
         if (key == null) {
-            Stream.of(outlet, inlet).forEach(queue -> listing.add(queue, _ -> true, item -> item));
+            Stream.of(outlet, inlet).forEach(queue -> listing.scan(queue, queue.items.start(), _ -> true, item -> item));
         }
     }
 

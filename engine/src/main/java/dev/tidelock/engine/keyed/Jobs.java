@@ -258,16 +258,14 @@ final class Jobs implements Kind {
     @Override
     public void list(@Nullable String key, Listing listing) {
         for (int exit : key == null ? List.of(OUT, FAILED) : List.<Integer>of()) {
-            listing.add(table.queues.get(exit), _ -> true, output -> JsonText.withState(nameOf(exit), output));
+            Queue outlet = table.queues.get(exit);
+            listing.scan(outlet, outlet.items.start(), _ -> true, output -> JsonText.withState(nameOf(exit), output));
         }
         table.store.rows().stream()
                 .filter(row -> key == null ? stateOf(row) != State.LEAVING : row.key.equals(key))
                 .limit(listing.limit)
                 .forEach(row -> list(row, listing));
-        listing.add(
-                inlet,
-                table.cursor,
-                inlet.items.end(),
+        listing.scan(inlet, table.cursor,
                 job -> key == null || keyOf(job).equals(key),
                 Jobs::showWaiting);
     }
@@ -279,13 +277,11 @@ final class Jobs implements Kind {
             listing.add(
                     table.queues.get(exit),
                     row.timeNanos,
-                    row.timeNanos + 1,
-                    _ -> true,
-                    output -> JsonText.withState(nameOf(exit), output));
+                                        output -> JsonText.withState(nameOf(exit), output));
         } else if (state == State.FINISHED) {
             listing.add(row, items -> JsonText.withState("finished", items.getFirst()));
         } else if (row.itemCount() == 0) {
-            listing.add(inlet, row.id, row.id + 1, _ -> true, Jobs::showWaiting);
+            listing.add(inlet, row.id, Jobs::showWaiting);
         } else {
             String word = state == State.LEASED ? "leased" : timeOf(row) > table.nowNanos() ? "postponed" : "waiting";
             listing.add(row, items -> show(word, row.mark(1), items));

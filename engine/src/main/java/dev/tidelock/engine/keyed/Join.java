@@ -282,8 +282,8 @@ final class Join implements Kind {
     public void list(@Nullable String key, Listing listing) {
         ByteString start = ByteString.copyFromUtf8(key == null ? "" : opening(key));
         for (Outlet outlet : List.of(out, late)) {
-            listing.add(
-                    outlet.queue,
+            listing.scan(
+                    outlet.queue, outlet.queue.items.start(),
                     group -> group.bytes().startsWith(start),
                     group -> JsonText.withState(outlet.name, group));
             list(

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.keyed;
 
 import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.buffer.BufferEnd;
@@ -97,8 +98,8 @@ public final class KeyedBuffer extends Region {
     }
 
     /** See {@link Kind#list}. */
-    public void list(@Nullable String key, int limit, Consumer<List<Value>> saved) {
-        Listing listing = new Listing(table, limit, saved);
+    public void list(@Nullable String key, Admin.@Nullable Bookmark from, int limit, Consumer<Admin.Found> saved) {
+        Listing listing = new Listing(table, from, limit, saved);
         kind.list(key, listing);
         listing.collect();
     }

@@ -1,5 +1,8 @@
 package dev.tidelock.engine.keyed;
 
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.engine.turn.Context;
@@ -18,38 +21,56 @@ final class Listing {
     /** No answer has room for more. */
     private static final long MOST_LISTED_BYTES = 4 << 20;
 
-    /** The caller would not wait for more. */
-    private static final long MOST_READ_BYTES = 2L << 30;
+    /** After so long, it answers with the place at which to go on. */
+    private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** An item or a range of a chunk, and who gets each. */
-    private record Source(Effect items, Consumer<Value> sink) {}
+    /** An item or a range of a chunk, who gets each, and where it begins if it is part of a {@link #scan}. */
+    private record Source(Effect items, Consumer<Value> sink, Admin.@Nullable Bookmark place) {}
 
     final int limit;
 
     private final Table table;
-    private final Consumer<List<Value>> saved;
+    private final Consumer<Admin.Found> saved;
     private final Deque<Source> rest = new ArrayDeque<>();
     private final List<Value> found = new ArrayList<>();
     private long listedBytes;
-    private long readBytes;
+    private final long startNanos;
 
-    Listing(Table table, int limit, Consumer<List<Value>> saved) {
+    /** All that is added before this place was on an earlier page. */
+    private Admin.@Nullable Bookmark skippedUntil;
+
+    private boolean hasRead;
+
+    Listing(Table table, Admin.@Nullable Bookmark from, int limit, Consumer<Admin.Found> saved) {
         this.table = table;
+        this.skippedUntil = from;
         this.limit = limit;
         this.saved = saved;
+        this.startNanos = table.part.context.host.nanos();
     }
 
-    void add(Queue queue, Predicate<Value> wanted, UnaryOperator<Value> show) {
-        add(queue, queue.items.start(), queue.items.end(), wanted, show);
-    }
-
-    void add(Queue queue, long from, long to, Predicate<Value> wanted, UnaryOperator<Value> show) {
+    /** Lists the wanted items from that index to the queue's end. To be called at most once for each queue. */
+    void scan(Queue queue, long from, Predicate<Value> wanted, UnaryOperator<Value> show) {
+        int number = table.queues.indexOf(queue);
+        long index = from;
+        if (skippedUntil != null && skippedUntil.queue() == number) {
+            index = Math.clamp(skippedUntil.index(), from, queue.items.end());
+            skippedUntil = null;
+        }
         Consumer<Value> sink = item -> {
             if (hasRoom() && wanted.test(item)) {
                 list(show.apply(item));
             }
         };
-        queue.items.describe(0, from, to).forEach(items -> rest.add(new Source(items, sink)));
+        for (Effect items : queue.items.describe(0, index, queue.items.end())) {
+            add(items, sink, new Admin.Bookmark(number, index));
+            index += items instanceof Effect.AppendChunk sealed ? sealed.count() : items instanceof Effect.Append ? 1 : 0;
+        }
+    }
+
+    /** Lists one item of a queue. */
+    void add(Queue queue, long index, UnaryOperator<Value> show) {
+        queue.items.describe(0, index, index + 1).forEach(items -> add(items, item -> list(show.apply(item)), null));
     }
 
     /** Lists a row that has items. */
@@ -63,16 +84,15 @@ final class Listing {
         };
         for (int item = 0; item < row.pagedCount(); item++) {
             long index = row.pagedIndex(item);
-            rest.add(new Source(
-                    table.queues
-                            .getLast()
-                            .items
-                            .describe(0, index, index + 1)
-                            .iterator()
-                            .next(),
-                    sink));
+            table.queues.getLast().items.describe(0, index, index + 1).forEach(paged -> add(paged, sink, null));
         }
-        row.heapItems.forEach(item -> rest.add(new Source(new Effect.Append(0, item), sink)));
+        row.heapItems.forEach(item -> add(new Effect.Append(0, item), sink, null));
+    }
+
+    private void add(Effect items, Consumer<Value> sink, Admin.@Nullable Bookmark place) {
+        if (skippedUntil == null) {
+            rest.add(new Source(items, sink, place));
+        }
     }
 
     void collect() {
@@ -84,18 +104,23 @@ final class Listing {
             } else if (source.items() instanceof Effect.AppendChunk sealed) {
                 List<Value> all = context.chunks.get(sealed.chunk());
                 if (all == null) {
-                    readBytes += sealed.chunk().itemBytes();
-                    context.chunks.load(sealed.chunk(), this::collect, this::answer);
+                    if (hasRead && source.place() != null && context.host.nanos() - startNanos > PAGE_NANOS) {
+                        answer(source.place());
+                    } else {
+                        hasRead = source.place() != null;
+                        // Silence tells the caller of a failed read. An answer would pass for all that there is.
+                        context.chunks.load(sealed.chunk(), this::collect, () -> {});
+                    }
                     return;
                 }
                 all.subList(sealed.skip(), sealed.skip() + sealed.count()).forEach(source.sink());
             }
         }
-        answer();
+        answer(null);
     }
 
     private boolean hasRoom() {
-        return found.size() < limit && listedBytes < MOST_LISTED_BYTES && readBytes < MOST_READ_BYTES;
+        return found.size() < limit && listedBytes < MOST_LISTED_BYTES;
     }
 
     private void list(Value shown) {
@@ -103,7 +128,7 @@ final class Listing {
         listedBytes += shown.size();
     }
 
-    private void answer() {
-        table.part.context.afterCommit(() -> saved.accept(found));
+    private void answer(Admin.@Nullable Bookmark next) {
+        table.part.context.afterCommit(() -> saved.accept(new Admin.Found(found, next)));
     }
 }

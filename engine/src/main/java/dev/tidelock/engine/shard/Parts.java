@@ -399,15 +399,26 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void items(long deployment, String buffer, @Nullable String key, int limit, Consumer<List<Value>> saved) {
+    public void find(long deployment, String buffer, String key, @Nullable Bookmark from, int limit, Consumer<Found> saved) {
+        AssembledPart part = parts.get(deployment);
+        KeyedBuffer keyed = part == null ? null : part.keyed(buffer);
+        if (keyed == null) {
+            context.afterCommit(() -> saved.accept(new Found(List.of(), null)));
+        } else {
+            keyed.list(key, from, limit, saved);
+        }
+    }
+
+    @Override
+    public void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved) {
         AssembledPart part = parts.get(deployment);
         KeyedBuffer keyed = part == null ? null : part.keyed(buffer);
         if (keyed != null) {
-            keyed.list(key, limit, saved);
+            keyed.list(null, null, limit, found -> saved.accept(found.items()));
             return;
         }
-        if (key != null || !page(deployment, buffer, Long.MIN_VALUE, limit, page -> saved.accept(page.items()))) {
-            List<Value> held = part == null || key != null ? List.of() : contentOfCell(part, buffer);
+        if (!page(deployment, buffer, Long.MIN_VALUE, limit, page -> saved.accept(page.items()))) {
+            List<Value> held = part == null ? List.of() : contentOfCell(part, buffer);
             context.afterCommit(() -> saved.accept(held));
         }
     }
