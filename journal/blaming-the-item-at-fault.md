@@ -75,9 +75,7 @@ If an expression reads several items, only the one at fault is blamed, also when
 | Has an operand that nothing would suit, such as a text in a product or a divisor of 0 | That operand's item. |
 | Has two operands that only do not suit each other, such as `1 + "1"` | The one that would also have spoilt the expression's last success, if its server remembers one. |
 
-Where that does not tell, a put is refused. An acknowledged item that nothing shows to be good is set aside only if it blocks others: ten puts were refused beside it
-that would have suited an item behind it, or one that waits to enter its buffer. Those items cannot be tried if they are on disk or another shard, pass another expression on their way, or meet a merger.
-Any ten puts then count. Without a put, a buffer's item goes before a cell's, and the older before the younger. A cell
+Where that does not tell, a put is refused. Without a put, a buffer's item goes before a cell's, and the older before the younger. A cell
 that is computed from itself, such as a running total, is blamed only if the expression reads no other item.
 
 ## Sending letters back
@@ -86,4 +84,4 @@ Mend the connector, and `dead retry CONNECTOR --all` moves each to the tail of i
 `dead drop` drops letters. Both take ids or `--all`, and pause the connector as a change does, once for each MiB of letters.
 
 A `delay`'s letter waits afresh, and that of a `join` or `jobs` returns to the output that gave it. One from `work` is only removed, since its job never left.
-A letter stays if its buffer or cell is full or gone, or if it has over 2 MiB. The command then exits with 1.
+A letter stays if its buffer or cell is full or gone. The command then exits with 1.

@@ -89,14 +89,14 @@ root finds that the region has no such channel.
 | In an overloaded leader's inbox, a connector's saving ports have a share of their own. Its later requests, and later frames, follow theirs. | A flood at another port delays no save, and nothing passes a request that is about to be saved. |
 | A repeat replaces detached askers. | Its own timeout counts, and closing it withdraws the request. |
 
-A repeat at any port says how long it has waited, and so does an offer to a new parent. That keeps the order of service through a failover.
+A repeat at any port says how long it has waited, and an offer to a new parent gives each place. With the logged places of rivals, that keeps the order of service through a failover.
 
 A saved request is stamped with its connector's *logical time*, and keeps that place whatever its repeats say. No time of day is read.
 
 | Rule | Why |
 |---|---|
 | A leader starts the time after the latest in the part's log, and counts on with its monotonic clock. | New requests follow the saved ones, however long the outage was. |
-| Parts tell their neighbours the time when they greet them, after a jump, and at most every 10 s while they stamp. Each jumps to a later one. | Stamps on different shards compare to within their messages' way. |
+| Parts tell their neighbours the time when they greet them, after a jump, and at most every second while they stamp. Each jumps to a later one. | Stamps on different shards compare to within their messages' way. |
 | At a jump, restored requests keep their stamps and grow older. The others keep their ages and are stamped again. | Those were stamped on a time that lagged. |
 | An unsaved rival's place is logged too, after 50 ms. A repeat without one moves the time on until it is behind all that have one. | An age cannot be compared with a stamp once no leader has kept the time. |
 | The repeat of a request that was stamped on arrival tells the time exactly. | The ages that `why` shows then include the outage. |

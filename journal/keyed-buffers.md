@@ -110,6 +110,9 @@ Its id is its fingerprint, which no move or change alters.
 `dead retry` and `dead drop` are changes to the same connector, as `purge` is. The letter and its fifo may lie on three shards, and a change already
 moves items between shards exactly once. A step would not pause the connector, but it would need a second writer on every fifo, and a way to take from the middle of a queue.
 
+At first a retried letter's bytes went through the catalog, since an export reads no disk, and so one over 2 MiB stayed. The change now names its number, and its own server reads it before the export.
+A listing reserves eight times a large value's size, and omits the value only if the heap could never give that.
+
 A change may rename a letter's buffer, or give its name to another. Rewriting letters would mean reading the disk, so a letter names its deployment,
 and the catalog keeps the renames for as long as there are letters.
 
@@ -123,7 +126,7 @@ CEL's extensions are charged before they run (`CallCosts`). Charged afterwards, 
 - `verify` checks that nothing is early, but not that nothing is late. It ran out of time on one history of 2,000 steps with two writers and five workers, since no
   reader sees the order of the puts. `check` judges a `join` or `jobs` only by its wiring.
 - Leased jobs' errors go to disk even when that is down to its reserve.
-- Letters that have yet to cross to their port's shard are not listed. The last MiB of retried letters stays in the catalog until the next change.
+- Letters that have yet to cross to their port's shard are not listed.
   The simulator does not retry letters.
 
 ## Times, keys and limits
@@ -144,7 +147,6 @@ Each parts regions and is as durable as a `fifo`. It is named after its first in
 | Jobs that `work` looks past because their keys are busy | 32,768 |
 | A job's errors | 1,000, or 1 MiB. Past that, the latest replaces the one before. |
 | Open groups, and jobs that have been offered or looked past | A fourteenth of the heap, at about 250 bytes a group and 450 a job: a million groups on 4 GiB. Their items go to disk. A job with a key counts until it has been taken. Past that, no group is opened and no job begun. |
-| What `inspect --key` reads of one buffer's disk | 2 GiB |
 
 ## The rules as built
 
