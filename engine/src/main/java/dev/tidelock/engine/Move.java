@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param total in the first move to a buffer, the items of all the moves to it; in later ones, {@link #LATER}
  * @param letter a dead letter of this stock, whose item follows those
  */
-public record Move(End.Kind kind, String name, int end, long skip, long count, long total, @Nullable Letter letter) {
+public record Move(
+        End.Kind kind,
+        String name,
+        int end,
+        long skip,
+        long count,
+        long total,
+        @Nullable Letter letter) {
     /**
+     * A dead letter that goes back.
+     *
      * @param number as {@link Admin#page} counts
      * @param sealed empty until the server of its shard has read it, since an export reads no disk
      */

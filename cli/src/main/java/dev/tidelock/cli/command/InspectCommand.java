@@ -1,6 +1,5 @@
 package dev.tidelock.cli.command;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Streams;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.Inspect;
@@ -8,6 +7,7 @@ import dev.tidelock.model.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,11 +74,14 @@ final class InspectCommand implements Callable<Integer> {
     private Inspect.Reply joined(Inspect.Reply first, Inspect.Reply more) {
         return new Inspect.Reply(
                 first.connector(),
-                Streams.zip(first.buffers().stream(), more.buffers().stream(), this::joined).toList(),
+                Streams.zip(first.buffers().stream(), more.buffers().stream(), this::joined)
+                        .toList(),
                 first.cells(),
                 first.deadLetters(),
                 first.ports(),
-                Stream.concat(first.unreachable().stream(), more.unreachable().stream()).distinct().toList(),
+                Stream.concat(first.unreachable().stream(), more.unreachable().stream())
+                        .distinct()
+                        .toList(),
                 first.unconfirmed() || more.unconfirmed(),
                 more.next());
     }

@@ -44,7 +44,6 @@ import dev.tidelock.cluster.shard.ChunkTransfers;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Leaders;
-import dev.tidelock.cluster.shard.Letters;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

@@ -93,8 +93,7 @@ final class Inspector {
         }
     }
 
-    private Inspect.Reply inspect(
-            Deployment deployment, int limit, Inspect request, boolean unconfirmed) {
+    private Inspect.Reply inspect(Deployment deployment, int limit, Inspect request, boolean unconfirmed) {
         boolean asText = request.asText();
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
@@ -118,7 +117,8 @@ final class Inspector {
                         .map(Inspector::clients)
                         .toList(),
                 inWords(Stream.concat(ends.silent().stream(), items.silent().stream())),
-                unconfirmed, request.key() == null ? null : items.next());
+                unconfirmed,
+                request.key() == null ? null : items.next());
     }
 
     Letters letters(Layout layout) {
@@ -214,7 +214,8 @@ final class Inspector {
                 Stream.concat(layout.buffers().stream(), ends.filledCells().stream())
                         .sorted(Comparator.comparing(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name())))
                         .toList(),
-                ends, request.after());
+                ends,
+                request.after());
         items.take(limit, key, calls, leaderCalls, PATIENCE);
         return items;
     }

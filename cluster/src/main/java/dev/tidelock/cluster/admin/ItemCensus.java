@@ -2,12 +2,11 @@ package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Inspect;
-import java.util.TreeMap;
-import dev.tidelock.engine.Admin;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The oldest items of a connector's buffers, as many as fit in a few megabytes. It asks for no more than that at a time. */
@@ -41,7 +41,8 @@ final class ItemCensus {
      */
     ItemCensus(Layout layout, List<Layout.BufferPlace> buffers, EndCensus ends, Inspect.@Nullable Rest after) {
         if (after != null && !Long.toString(layout.id()).equals(after.deployment())) {
-            throw new ClusterException(ClusterException.Kind.REFUSED, "the connector was changed meanwhile; inspect it again");
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED, "the connector was changed meanwhile; inspect it again");
         }
         this.layout = layout;
         this.from = after == null ? Map.of() : after.byBuffer();
@@ -61,14 +62,15 @@ final class ItemCensus {
             Map<Layout.BufferPlace, Long> wave = nextWave();
             Map<Layout.BufferPlace, Queries.Items> answers = calls.answers(wave.keySet(), buffer -> {
                 var part = new Queries.PartOf(buffer.reader().shard(), layout.id());
-                var question = new Queries.ItemsOf(part, buffer.name(), limit, wave.getOrDefault(buffer, 0L), key, from.get(buffer.name()));
+                var question = new Queries.ItemsOf(
+                        part, buffer.name(), limit, wave.getOrDefault(buffer, 0L), key, from.get(buffer.name()));
                 return leaderCalls.call(part.shard(), Queries.ITEMS, question, patience);
             });
             answers.forEach((buffer, answer) -> {
                 items.put(buffer, answer.all());
                 if (answer.next() != null) {
- unfinished.put(buffer.name(), answer.next());
-}
+                    unfinished.put(buffer.name(), answer.next());
+                }
                 answer.all().forEach(item -> bytes += item.json().length() + Queries.BYTES_AROUND_AN_ITEM);
             });
             wave.keySet().stream()

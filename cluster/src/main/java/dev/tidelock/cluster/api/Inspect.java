@@ -1,11 +1,10 @@
 package dev.tidelock.cluster.api;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import java.util.Map;
-import dev.tidelock.engine.Admin.Bookmark;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
+import dev.tidelock.engine.Admin.Bookmark;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public record Inspect(
         int limit,
         boolean asText,
         @Nullable String key,
- @Nullable Rest after) {
+        @Nullable Rest after) {
     public Inspect(String connector, int limit, boolean asText) {
         this(connector, limit, asText, null, null);
     }
@@ -43,7 +42,9 @@ public record Inspect(
             List<PortClients> ports,
             List<String> unreachable,
             boolean unconfirmed,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rest next) {}
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Rest next) {}
 
     /** A buffer and its oldest items. {@code fill} is null if a shard that may hold some did not answer. */
     public record BufferContent(String name, @Nullable Long fill, int capacity, List<Item> items) {}

@@ -8,7 +8,6 @@ import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.shard.Letters;
 import dev.tidelock.model.DeadLetter;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -56,7 +56,8 @@ record ConversionShards(Rollout rollout, Calls calls, LeaderCalls leaders) imple
                 buffer.stock().name(),
                 Math.toIntExact(buffer.stock().items()),
                 Long.MAX_VALUE,
-                null, null);
+                null,
+                null);
         return leaders.call(buffer.shard(), Queries.ITEMS, question, ORDER_PATIENCE).all().stream()
                 .map(Queries.Item::json)
                 .toList();

@@ -26,7 +26,6 @@ import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -133,7 +132,10 @@ public final class Inheritance {
         }
 
         boolean has(Overrides.Letter letter) {
-            return from.stock().kind() == End.Kind.POP && from.stock().name().equals(letter.buffer()) && placeOf(letter) >= 0 && placeOf(letter) < count;
+            return from.stock().kind() == End.Kind.POP
+                    && from.stock().name().equals(letter.buffer())
+                    && placeOf(letter) >= 0
+                    && placeOf(letter) < count;
         }
     }
 

@@ -1,22 +1,22 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.engine.Admin;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -123,7 +123,8 @@ public final class Exports {
                 page = page(fetch, move.name(), number);
                 latestByBuffer.put(move.name(), page);
             }
-            moves.add(move.with(new Move.Letter(number, page.items().get((int) (number - page.first())).bytes())));
+            moves.add(move.with(new Move.Letter(
+                    number, page.items().get((int) (number - page.first())).bytes())));
         }
         return moves;
     }

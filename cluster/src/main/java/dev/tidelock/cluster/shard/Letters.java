@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.cluster.memory.WorkPool;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.model.DeadLetter;

@@ -59,7 +59,7 @@ public final class Queries {
             int limit,
             long bytes,
             @Nullable String key,
- Admin.@Nullable Bookmark from) {}
+            Admin.@Nullable Bookmark from) {}
 
     /** They end after about a megabyte. */
     public record Items(List<Item> all, Admin.@Nullable Bookmark next) {}
@@ -236,7 +236,8 @@ public final class Queries {
         String key = of.key();
         Admin.Found found = look(part.shard(), PATIENCE, (admin, done) -> {
             if (key == null) {
-                admin.items(part.deployment(), of.buffer(), of.limit(), all -> done.complete(new Admin.Found(all, null)));
+                admin.items(
+                        part.deployment(), of.buffer(), of.limit(), all -> done.complete(new Admin.Found(all, null)));
             } else {
                 admin.find(part.deployment(), of.buffer(), key, of.from(), of.limit(), done::complete);
             }
@@ -248,21 +249,27 @@ public final class Queries {
                     ClusterException.Kind.NOT_FOUND, "buffer " + of.buffer() + " has left shard " + part.shard());
         }
         boolean letters = Layout.BufferPlace.isForDeadLetters(of.buffer());
-        return new Items(texts(
-                of.bytes(),
-                letters
-                        ? Lists.transform(
-                                values, value -> DeadLetter.open(value).item())
-                        : values), found.next());
+        return new Items(
+                texts(
+                        of.bytes(),
+                        letters
+                                ? Lists.transform(
+                                        values, value -> DeadLetter.open(value).item())
+                                : values),
+                found.next());
     }
 
     private Letters.Run letters(Letters.From from) {
         PartOf part = from.part();
-        return Letters.Run.of(look(part.shard(), PATIENCE, (admin, done) -> {
-            if (!admin.page(part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
-                done.completeExceptionally(Waiting.unavailable("the dead letters have left shard " + part.shard()));
-            }
-        }), from.mostBytes());
+        return Letters.Run.of(
+                look(part.shard(), PATIENCE, (admin, done) -> {
+                    if (!admin.page(
+                            part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
+                        done.completeExceptionally(
+                                Waiting.unavailable("the dead letters have left shard " + part.shard()));
+                    }
+                }),
+                from.mostBytes());
     }
 
     private static List<Item> texts(long room, List<Value> values) {

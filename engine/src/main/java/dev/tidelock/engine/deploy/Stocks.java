@@ -1,8 +1,6 @@
 package dev.tidelock.engine.deploy;
 
-import java.util.Objects;
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
@@ -27,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;

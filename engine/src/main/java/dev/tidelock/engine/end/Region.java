@@ -2,7 +2,6 @@ package dev.tidelock.engine.end;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.part.LivePart;
@@ -19,9 +18,7 @@ import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
@@ -66,10 +63,14 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.mayStoreItems = !fragment.cuts().isEmpty() || fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.CELL || (end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE));
+        this.mayStoreItems = !fragment.cuts().isEmpty()
+                || fragment.ends().stream()
+                        .anyMatch(end -> end.kind() == End.Kind.CELL
+                                || (end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE));
         this.hasRivalWriters = !fragment.cuts().isEmpty() || hasSeveral(fragment, End.Kind.PUT);
         this.hasRivalReaders = !fragment.cuts().isEmpty()
-                || (hasSeveral(fragment, End.Kind.TAKE) && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));
+                || (hasSeveral(fragment, End.Kind.TAKE)
+                        && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)

@@ -84,7 +84,8 @@ final class Delay implements Kind {
     @Override
     public void list(@Nullable String key, Listing listing) {
         if (key == null) {
-            Stream.of(outlet, inlet).forEach(queue -> listing.scan(queue, queue.items.start(), _ -> true, item -> item));
+            Stream.of(outlet, inlet)
+                    .forEach(queue -> listing.scan(queue, queue.items.start(), _ -> true, item -> item));
         }
     }
 

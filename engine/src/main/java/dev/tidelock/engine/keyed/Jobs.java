@@ -265,19 +265,14 @@ final class Jobs implements Kind {
                 .filter(row -> key == null ? stateOf(row) != State.LEAVING : row.key.equals(key))
                 .limit(listing.limit)
                 .forEach(row -> list(row, listing));
-        listing.scan(inlet, table.cursor,
-                job -> key == null || keyOf(job).equals(key),
-                Jobs::showWaiting);
+        listing.scan(inlet, table.cursor, job -> key == null || keyOf(job).equals(key), Jobs::showWaiting);
     }
 
     private void list(TableRow row, Listing listing) {
         State state = stateOf(row);
         if (state == State.LEAVING) {
             int exit = (int) row.mark(2);
-            listing.add(
-                    table.queues.get(exit),
-                    row.timeNanos,
-                                        output -> JsonText.withState(nameOf(exit), output));
+            listing.add(table.queues.get(exit), row.timeNanos, output -> JsonText.withState(nameOf(exit), output));
         } else if (state == State.FINISHED) {
             listing.add(row, items -> JsonText.withState("finished", items.getFirst()));
         } else if (row.itemCount() == 0) {

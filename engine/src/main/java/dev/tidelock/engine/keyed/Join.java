@@ -283,7 +283,8 @@ final class Join implements Kind {
         ByteString start = ByteString.copyFromUtf8(key == null ? "" : opening(key));
         for (Outlet outlet : List.of(out, late)) {
             listing.scan(
-                    outlet.queue, outlet.queue.items.start(),
+                    outlet.queue,
+                    outlet.queue.items.start(),
                     group -> group.bytes().startsWith(start),
                     group -> JsonText.withState(outlet.name, group));
             list(

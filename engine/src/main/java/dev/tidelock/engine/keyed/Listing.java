@@ -1,7 +1,5 @@
 package dev.tidelock.engine.keyed;
 
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.TableRow;
@@ -11,10 +9,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what a keyed buffer holds now, for {@code inspect}. Its {@link Kind} says what to list, and this reads the parts that lie on disk. */
 final class Listing {
@@ -64,7 +64,9 @@ final class Listing {
         };
         for (Effect items : queue.items.describe(0, index, queue.items.end())) {
             add(items, sink, new Admin.Bookmark(number, index));
-            index += items instanceof Effect.AppendChunk sealed ? sealed.count() : items instanceof Effect.Append ? 1 : 0;
+            index += items instanceof Effect.AppendChunk sealed
+                    ? sealed.count()
+                    : items instanceof Effect.Append ? 1 : 0;
         }
     }
 

@@ -44,7 +44,8 @@ final class Subtree {
 
     /** With the mirrors that may yet be chosen. */
     Stream<Piece> allPieces() {
-        return Stream.concat(Stream.of(region.own), mirrors.values().stream().flatMap(offered -> offered.values().stream()));
+        return Stream.concat(
+                Stream.of(region.own), mirrors.values().stream().flatMap(offered -> offered.values().stream()));
     }
 
     Stream<MirrorEnd> mirrorEnds() {

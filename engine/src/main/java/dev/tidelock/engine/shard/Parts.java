@@ -399,7 +399,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void find(long deployment, String buffer, String key, @Nullable Bookmark from, int limit, Consumer<Found> saved) {
+    public void find(
+            long deployment, String buffer, String key, @Nullable Bookmark from, int limit, Consumer<Found> saved) {
         AssembledPart part = parts.get(deployment);
         KeyedBuffer keyed = part == null ? null : part.keyed(buffer);
         if (keyed == null) {

@@ -1,7 +1,5 @@
 package dev.tidelock.engine.shard;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -21,15 +19,13 @@ import dev.tidelock.model.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Renews the {@link Sample}s of a part's sources after a refusal whose fault could not be told. It follows the items' way backwards: to
  * a buffer's home, its disk, its other half, and the region that fills it, whose root works out what could arrive from its own sources.
  *
- * <p>All futures complete within the engine's turns. What does not answer adds nothing, and is asked again after the next refusal.
+ * <p>What does not answer adds nothing, and is asked again after the next refusal.
  */
 final class Sampler {
     /** It also ends a question that goes round a ring of buffers more slowly than its askers wait. */
@@ -41,7 +37,7 @@ final class Sampler {
     private final Map<Integer, AssembledRegion> regions;
     private final Map<String, KeyedBuffer> keyed;
     private final Buffers buffers;
-    private final Map<Long, CompletableFuture<List<Value>>> unanswered = new HashMap<>(0);
+    private final Map<Long, AwaitedItems> unanswered = new HashMap<>(0);
 
     Sampler(LivePart part, Map<Integer, AssembledRegion> regions, Map<String, KeyedBuffer> keyed, Buffers buffers) {
         this.part = part;
@@ -62,8 +58,8 @@ final class Sampler {
                     message.getId(),
                     message.getItemsList().stream().map(Wire::value).toList());
         } else {
-            var _ = asked(region, message)
-                    .thenAccept(items -> send(
+            asked(region, message)
+                    .then(items -> send(
                             region,
                             Messages.Sampling.newBuilder()
                                     .addAllRoute(message.getRouteList().reversed())
@@ -73,7 +69,7 @@ final class Sampler {
         }
     }
 
-    private CompletableFuture<List<Value>> asked(int regionId, Messages.Sampling question) {
+    private AwaitedItems asked(int regionId, Messages.Sampling question) {
         int depth = question.getBuffersBack();
         if (!question.getBuffer().isEmpty()) {
             BufferEnd half = buffers.endOfHalf(question.getBuffer());
@@ -82,16 +78,16 @@ final class Sampler {
         AssembledRegion region = regions.get(regionId);
         Piece home = region == null ? null : region.piece(question.getShard());
         if (home == null) {
-            return completedFuture(List.of());
+            return AwaitedItems.of(List.of());
         }
         LiveEnd end = home.offeredEnds().get(question.getEnd());
         return end.kind().source() ? ofSource(end, depth) : arrivals(end, depth);
     }
 
-    private CompletableFuture<List<Value>> ofSource(LiveEnd source, int depth) {
+    private AwaitedItems ofSource(LiveEnd source, int depth) {
         Sample sample = source.sample();
         if (sample.renewing || !part.isAlive()) {
-            return completedFuture(sample.items());
+            return AwaitedItems.of(sample.items());
         }
         long head = sample.head();
         List<Value> atHand = sample.atHand();
@@ -99,16 +95,18 @@ final class Sampler {
             sample.set(atHand, head);
         }
         sample.renewing = true;
-        return both(completedFuture(atHand), outOfSight(source, depth)).thenApply(items -> {
+        var renewed = new AwaitedItems();
+        both(AwaitedItems.of(atHand), outOfSight(source, depth)).then(items -> {
             sample.renewing = false;
             sample.set(items, head);
-            return items;
+            renewed.complete(items);
         });
+        return renewed;
     }
 
-    private CompletableFuture<List<Value>> outOfSight(LiveEnd source, int depth) {
+    private AwaitedItems outOfSight(LiveEnd source, int depth) {
         if (source.kind() != End.Kind.POP || depth >= MOST_BUFFERS_BACK) {
-            return completedFuture(List.of());
+            return AwaitedItems.of(List.of());
         }
         if (!(source instanceof BufferEnd end)) {
             return ask(source, source.piece.route, about(source, depth));
@@ -118,14 +116,14 @@ final class Sampler {
     }
 
     /** What a join or a worker will make of an item cannot be known. Only while the buffer is full does its output keep that back. */
-    private CompletableFuture<List<Value>> inside(KeyedBuffer buffer, int depth) {
+    private AwaitedItems inside(KeyedBuffer buffer, int depth) {
         if (buffer.store.definition instanceof Primitive.Delay) {
             return both(stored(buffer.firstInlet().store.items()), before(buffer.firstInlet(), depth));
         }
-        return completedFuture(buffer.fullness() == 1 ? List.of(Ends.UNFORESEEN) : List.of());
+        return AwaitedItems.of(buffer.fullness() == 1 ? List.of(Ends.UNFORESEEN) : List.of());
     }
 
-    private CompletableFuture<List<Value>> before(BufferEnd reading, int depth) {
+    private AwaitedItems before(BufferEnd reading, int depth) {
         BufferEnd writing = reading.otherEnd();
         return writing != null
                 ? entering(writing, depth)
@@ -138,43 +136,43 @@ final class Sampler {
     }
 
     /** Only its region's root sees all that could enter a buffer. */
-    private CompletableFuture<List<Value>> entering(BufferEnd writing, int depth) {
+    private AwaitedItems entering(BufferEnd writing, int depth) {
         if (writing.definition.node() == End.NO_NODE) {
-            return completedFuture(List.of());
+            return AwaitedItems.of(List.of());
         }
         List<Integer> path = ((AssembledRegion) writing.region).path();
         return path.size() > 1 ? ask(writing, path.reversed(), about(writing, depth)) : arrivals(writing, depth);
     }
 
     /** The first look only finds the sources. */
-    private CompletableFuture<List<Value>> arrivals(LiveEnd sink, int depth) {
+    private AwaitedItems arrivals(LiveEnd sink, int depth) {
         var negotiation = ((AssembledRegion) sink.region).negotiation();
-        var found = new CompletableFuture<List<Value>>();
+        var found = new AwaitedItems();
+        Runnable secondLook =
+                () -> negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream())));
         negotiation.findArrivals(sink, (_, sources) -> {
-            var _ = CompletableFuture.allOf(sources.stream()
-                            .map(source -> ofSource(source, depth))
-                            .toArray(CompletableFuture[]::new))
-                    .thenRun(() ->
-                            negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream()))));
+            List<AwaitedItems> samples =
+                    sources.stream().map(source -> ofSource(source, depth)).toList();
+            AwaitedItems.all(samples).then(_ -> secondLook.run());
         });
         return found;
     }
 
-    private CompletableFuture<List<Value>> stored(Items items) {
-        var loaded = completedFuture(Sample.trim(Sample.of(items.start(), items.loadedEnd(), items::at)));
+    private AwaitedItems stored(Items items) {
+        var loaded = AwaitedItems.of(Sample.trim(Sample.of(items.start(), items.loadedEnd(), items::at)));
         return items.loadedEnd() == items.end()
                 ? loaded
                 : both(loaded, both(read(items, items.loadedEnd()), read(items, items.end() - 1)));
     }
 
     /** The item at the index, and if it is on disk the rest of its chunk. */
-    private CompletableFuture<List<Value>> read(Items items, long index) {
+    private AwaitedItems read(Items items, long index) {
         Segment segment = items.unloadedAt(index);
         if (segment == null) {
-            return completedFuture(List.of(items.at(index)));
+            return AwaitedItems.of(List.of(items.at(index)));
         }
         long first = index - segment.origin();
-        var read = new CompletableFuture<List<Value>>();
+        var read = new AwaitedItems();
         part.context
                 .host
                 .chunks()
@@ -185,9 +183,8 @@ final class Sampler {
         return read;
     }
 
-    private static CompletableFuture<List<Value>> both(
-            CompletableFuture<List<Value>> older, CompletableFuture<List<Value>> newer) {
-        return older.thenCombine(newer, (first, last) -> Sample.trim(Stream.concat(first.stream(), last.stream())));
+    private static AwaitedItems both(AwaitedItems older, AwaitedItems newer) {
+        return AwaitedItems.all(List.of(older, newer));
     }
 
     private static Messages.Sampling.Builder about(LiveEnd end, int depth) {
@@ -197,9 +194,9 @@ final class Sampler {
                 .setBuffersBack(depth);
     }
 
-    private CompletableFuture<List<Value>> ask(LiveEnd end, List<Integer> route, Messages.Sampling.Builder question) {
+    private AwaitedItems ask(LiveEnd end, List<Integer> route, Messages.Sampling.Builder question) {
         long id = part.context.ticket();
-        var answer = new CompletableFuture<List<Value>>();
+        var answer = new AwaitedItems();
         unanswered.put(id, answer);
         part.context.timers.after(ANSWER_NANOS, () -> answer(id, List.of()));
         send(end.region.id, question.addAllRoute(route).setId(id));

@@ -73,7 +73,8 @@ class SavedOrderTest {
                 "(a, b, c, low, out) { sync(a, m) sync(b, m) sync(m, high) sync(c, high) sync(high, out) sync(low, out) }",
                 seed % 10 == 0 ? TOGETHER : placement(random));
         cluster.clocks = random.split();
-        List<String> ports = random.ints(6, 0, seed % 20 == 0 ? 1 : 3).mapToObj(WRITERS::get).toList();
+        List<String> ports =
+                random.ints(6, 0, seed % 20 == 0 ? 1 : 3).mapToObj(WRITERS::get).toList();
         ports.forEach(this::put);
         cluster.shards().forEach(shard -> cluster.host(shard).paused = true);
         cluster.run(3000);
