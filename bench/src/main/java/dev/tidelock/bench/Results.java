@@ -80,6 +80,7 @@ final class Results implements AutoCloseable {
     /** Whether the cluster was available and quiet at the end. */
     boolean drained = true;
 
+    private final boolean partial;
     private final Duration clockError;
     private final List<StepCounter> steps;
     private final @Nullable Deliveries[] deliveries;
@@ -87,6 +88,7 @@ final class Results implements AutoCloseable {
     Results(Workload workload, Setting setting, boolean partial) {
         this.workload = workload;
         this.setting = setting;
+        this.partial = partial;
         clockError = partial ? Transcript.CLOCK_ERROR : Duration.ZERO;
         transcript = new Transcript(workload, partial);
         clientPlan = new ClientPlan(workload, setting.rate(), setting.seed(), setting.sites(), setting.draws());
@@ -109,7 +111,7 @@ final class Results implements AutoCloseable {
                 connector,
                 name -> new LiveChecker(
                         name,
-                        Objects.requireNonNull(workload.deployments().get(name)).connector()));
+                        Objects.requireNonNull(workload.deployments().get(name)).connector(), partial));
     }
 
     KeyedChecker keyedChecker(String connector) {

@@ -88,11 +88,16 @@ public final class LiveChecker {
 
     /** Starts a check of {@code connector}, which findings call {@code name}. */
     public LiveChecker(String name, Connector connector) {
+        this(name, connector, false);
+    }
+
+    /** One that is {@code onlyDigested} keeps no larger samples than its {@link #digest} carries. */
+    public LiveChecker(String name, Connector connector, boolean onlyDigested) {
         this.name = name;
-        wiring = new Wiring(connector);
-        routes = new Routes(wiring);
+        routes = Routes.of(connector);
+        wiring = routes.wiring;
         lossy = wiring.has(primitive -> primitive instanceof Primitive.Lossy);
-        shared = share(name, SAMPLE_KEPT);
+        shared = share(name, onlyDigested && !lossy ? SAMPLE_SENT : SAMPLE_KEPT);
     }
 
     private static ClientTally.Shared share(String name, int sampleSize) {

@@ -1,5 +1,9 @@
 package dev.tidelock.verify;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Filters;
 import dev.tidelock.verify.meaning.Wiring;
@@ -19,13 +23,24 @@ final class Routes {
 
     private record Start(int node, Value fields) {}
 
-    private final Wiring wiring;
+    /** By identity, since comparing connectors would cost as much as wiring them. */
+    private static final LoadingCache<Connector, Routes> SHARED = CacheBuilder.newBuilder()
+            .weakKeys()
+            .weakValues()
+            .build(CacheLoader.from(connector -> new Routes(new Wiring(connector))));
+
+    final Wiring wiring;
     private final Filters filters;
     private final Map<Start, Kind> kinds = new HashMap<>();
 
     Routes(Wiring wiring) {
         this.wiring = wiring;
         filters = new Filters(wiring);
+    }
+
+    /** The same for all the copies that a workload deploys of a connector. */
+    static Routes of(Connector connector) {
+        return SHARED.getUnchecked(connector);
     }
 
     /** The kind of an item with these fields that sets out from {@code node}. */

@@ -1,8 +1,8 @@
 package dev.tidelock.server.grpc;
 
 /**
- * Tells one {@link PortStream}'s client how seldom to ping, so that a server's waiting clients cannot keep it busy. They are then slower
- * to leave a server that falls silent. See journal/failover-many-clients.md.
+ * Tells one {@link PortStream}'s client how seldom to ping, so that a server's waiting clients cannot keep it busy. Quiet ones are then slower
+ * to leave a server that falls silent. See journal/bugs/failover-many-clients.md.
  */
 final class PingAdvice {
     /** For all of a server's streams together. It takes about a tenth of a core. */
