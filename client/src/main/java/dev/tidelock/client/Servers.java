@@ -5,6 +5,7 @@ import com.google.common.net.InetAddresses;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
@@ -151,7 +152,13 @@ final class Servers {
     }
 
     private ManagedChannel dial(String address, Duration idle) {
-        return builder(address)
+        NettyChannelBuilder builder = builder(address);
+        if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())
+                && System.getProperty("https.proxyHost") == null) {
+            // There is no name to look up, and gRPC would start a thread for each dial of a crowd.
+            builder.offloadExecutor(loop.executor());
+        }
+        return builder
                 .executor(loop.executor())
                 .idleTimeout(idle.toSeconds(), TimeUnit.SECONDS)
                 .build();
@@ -201,6 +208,9 @@ final class Servers {
                 // A fixed window also turns off the pings with which gRPC would size it, one for most messages.
                 .flowControlWindow(FLOW_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES);
+        // Each channel would search the whole class path for the library that these need.
+        InternalNettyChannelBuilder.setStatsEnabled(builder, false);
+        InternalNettyChannelBuilder.setTracingEnabled(builder, false);
         // A server may name any address. One without TLS that is not on loopback is dialled without the token.
         if (tokens != null && isPrivate(address)) {
             if (tls == null) {
