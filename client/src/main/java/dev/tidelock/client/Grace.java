@@ -19,6 +19,10 @@ final class Grace {
         leftTicks = grantedTicks;
     }
 
+    int leftTicks() {
+        return leftTicks;
+    }
+
     /** Returns false if none is left. */
     boolean spendTick() {
         return leftTicks > 0 && leftTicks-- > 0;

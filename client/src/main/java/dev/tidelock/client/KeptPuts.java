@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class KeptPuts implements Link.Listener {
     private final Servers servers;
     private final Link link;
-    private final Runnable ticker = this::tick;
+    private final Ticker ticker;
     private final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
     private final SortedMap<Long, Outcome> outcomes = new TreeMap<>();
     private long unanswered;
@@ -28,13 +28,14 @@ final class KeptPuts implements Link.Listener {
 
     KeptPuts(Servers servers, String port, String client) {
         this.servers = servers;
+        ticker = new Ticker(servers.loop(), this::tick);
         link = new Link(
                 servers, Open.newBuilder().setPort(port).setClient(client).build(), this);
     }
 
     CompletableFuture<List<Outcome>> read() {
         servers.loop().executor().execute(() -> {
-            servers.loop().addTicker(ticker);
+            ticker.start();
             link.start();
         });
         return result;
@@ -101,6 +102,6 @@ final class KeptPuts implements Link.Listener {
 
     private void stop() {
         link.stop();
-        servers.loop().removeTicker(ticker);
+        ticker.stop();
     }
 }

@@ -50,6 +50,9 @@ final class Link {
 
         void onWritable();
 
+        /** A stream has news, which ends the {@link #idleTicks}. */
+        default void wake() {}
+
         /** The link has stopped for good. */
         void onFailed(TidelockException error);
     }
@@ -205,6 +208,23 @@ final class Link {
         }
     }
 
+    /** How many of the next ticks will only be counted. The listener may sleep through them, and then {@link #skipTick} each. */
+    int idleTicks(boolean expectsAnswers) {
+        Stream stream = current;
+        if (stream == null || feed != null || stream.quietTicks >= PING_TICKS || servers.isTroubled(stream.address)) {
+            return 0;
+        }
+        int pingInTicks = stream.grace.leftTicks() + PING_TICKS - stream.quietTicks;
+        return Math.min(standbyInTicks, expectsAnswers ? pingInTicks : standbyInTicks) - 1;
+    }
+
+    void skipTick(boolean expectsAnswers) {
+        standbyInTicks--;
+        if (expectsAnswers && current != null && !current.grace.spendTick()) {
+            current.stayedQuiet();
+        }
+    }
+
     /** A leader that is only quiet may be busy. Its clients must not add to that by dialling a dead server, while a live one can tell. */
     private boolean leavesItToHealthyCopies() {
         return current != null
@@ -218,6 +238,8 @@ final class Link {
         }
         if (outcomes >= BUSY_OUTCOMES || feed != null) {
             copies.stream().filter(copy -> !copy.equals(stream.address)).forEach(servers::standBy);
+        } else if (outcomes > 0 && Boolean.getBoolean("sb")) {
+            copies.stream().filter(copy -> !copy.equals(stream.address)).limit(1).forEach(servers::standBy);
         }
         standbyInTicks = STANDBY_TICKS;
         outcomes = 0;
@@ -453,6 +475,7 @@ final class Link {
             if (dropped) {
                 return;
             }
+            listener.wake();
             if (current != this || quietTicks >= SUSPECT_TICKS) {
                 servers.answered(address);
             }
@@ -519,6 +542,7 @@ final class Link {
             if (dropped) {
                 return;
             }
+            listener.wake();
             switch (status.getCode()) {
                 case UNAUTHENTICATED, PERMISSION_DENIED, INVALID_ARGUMENT -> rejected(TidelockException.of(status));
                 default -> {

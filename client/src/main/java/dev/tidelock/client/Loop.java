@@ -11,9 +11,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Loop {
     static final int TICK_MILLIS = 25;
+    static final int LONGEST_SLEEP_TICKS = 30;
 
     /** Epoll, whose timers are finer than a millisecond, is used if its native library is on the class path. */
     static final Class<? extends SocketChannel> SOCKET_TYPE =
@@ -41,7 +45,11 @@ final class Loop {
     private static final Map<EventLoop, Loop> LOOPS = new ConcurrentHashMap<>();
 
     private final EventLoop executor;
-    private final Set<Runnable> tickers = new CopyOnWriteArraySet<>();
+    /** A timing wheel. A ticker that was woken early also stays in its old slot, where it is no longer due. */
+    private final List<Queue<Ticker>> wheel = Stream.<Queue<Ticker>>generate(ArrayDeque::new).limit(LONGEST_SLEEP_TICKS + 2).toList();
+
+    private final AtomicLong tick = new AtomicLong();
+    private int tickers;
     private @Nullable Future<?> ticking;
 
     private Loop(EventLoop executor) {
@@ -66,21 +74,37 @@ final class Loop {
         return executor;
     }
 
-    /** Call on this thread. */
-    void addTicker(Runnable ticker) {
-        tickers.add(ticker);
-        if (ticking == null) {
-            ticking = executor.scheduleWithFixedDelay(
-                    () -> tickers.forEach(Runnable::run), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    /** The number of the latest tick. Any thread may ask. */
+    long tick() {
+        return tick.get();
+    }
+
+    // The rest is for a Ticker, on this thread.
+    void visitAt(long dueTick, Ticker ticker) {
+        slot(dueTick).add(ticker);
+    }
+
+    void tickerStarted() {
+        if (tickers++ == 0) {
+            ticking = executor.scheduleWithFixedDelay(this::advance, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
-    /** Call on this thread. */
-    void removeTicker(Runnable ticker) {
-        tickers.remove(ticker);
-        if (tickers.isEmpty() && ticking != null) {
+    void tickerStopped() {
+        if (--tickers == 0 && ticking != null) {
             ticking.cancel(false);
-            ticking = null;
+            wheel.forEach(Queue::clear);
         }
+    }
+
+    private void advance() {
+        Queue<Ticker> due = slot(tick.incrementAndGet());
+        for (Ticker ticker = due.poll(); ticker != null; ticker = due.poll()) {
+            ticker.runIfDue();
+        }
+    }
+
+    private Queue<Ticker> slot(long dueTick) {
+        return wheel.get((int) (dueTick % wheel.size()));
     }
 }

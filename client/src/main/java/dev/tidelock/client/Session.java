@@ -47,7 +47,7 @@ final class Session implements Link.Listener {
     private final Takers takers;
     private final Pacer pacer = new Pacer();
     private final Consumer<Session> onEnd;
-    private final Runnable ticker = this::tick;
+    private final Ticker ticker;
     private final Runnable flusher = this::flush;
     private final CompletableFuture<Session> opened = new CompletableFuture<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -60,7 +60,10 @@ final class Session implements Link.Listener {
     private int blockedCallers;
     private long cancels;
     private long unsentBytes;
-    private long ticks;
+    /** The latest tick that the link has counted. */
+    private long linkTick;
+
+    private boolean expectsAnswers;
     private long closingSinceTick = -1;
     private long backOffUntilTick;
     private int backOffTicks;
@@ -87,6 +90,7 @@ final class Session implements Link.Listener {
         this.puts = puts;
         this.onEnd = onEnd;
         loop = servers.loop().executor();
+        ticker = new Ticker(servers.loop(), this::tick);
         window = new Window(options.window());
         takers = new Takers(window, news);
         answers = new Answers(window, puts ? putters : takers);
@@ -117,7 +121,7 @@ final class Session implements Link.Listener {
                 }
             }
             started = true;
-            servers.loop().addTicker(ticker);
+            ticker.start();
             link.start();
         });
         return opened;
@@ -251,7 +255,7 @@ final class Session implements Link.Listener {
     /** Fails, once, if the session has ended with the {@code done} of a durable name unsaved. */
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
-            closingSinceTick = ticks;
+            closingSinceTick = ticker.ticks();
             calledOff |= firstSeq == 0;
             done.sendAgain();
             cancel();
@@ -335,9 +339,9 @@ final class Session implements Link.Listener {
             backOffTicks = 0;
         }
         for (NotCompleted answer : response.getNotCompletedList()) {
-            if (answers.notCompleted(answer, nowNanos) && ticks >= backOffUntilTick) {
+            if (answers.notCompleted(answer, nowNanos) && ticker.ticks() >= backOffUntilTick) {
                 backOffTicks = Math.min(MAX_BACK_OFF_TICKS, backOffTicks * 2 + 1);
-                backOffUntilTick = ticks + backOffTicks;
+                backOffUntilTick = ticker.ticks() + backOffTicks;
             }
         }
         done.saved(response.getDoneSaved());
@@ -354,9 +358,11 @@ final class Session implements Link.Listener {
 
     private void tick() {
         String trouble = null;
-        boolean expectsAnswers;
+        long ticks = ticker.ticks();
+        skipThrough(ticks - 1);
+        linkTick = ticks;
+        int idleTicks;
         synchronized (this) {
-            ticks++;
             if (firstSeq == 0
                     && ticks * Loop.TICK_MILLIS
                             > servers.options().connectTimeout().toMillis()) {
@@ -374,12 +380,28 @@ final class Session implements Link.Listener {
                 flushIn(0);
             }
             expectsAnswers = window.unsettled() > 0 || !isOpen() || done.isAwaited();
+            int period = !isOpen() || ticks < backOffUntilTick ? 1 : hasTimeouts ? EXPIRY_TICKS : LAZY_DONE_TICKS;
+            idleTicks = (int) (period - 1 - ticks % period);
         }
         news.deliver();
         if (trouble != null) {
             end(new TidelockException(opened.isDone() ? Code.CLOSED : Code.UNREACHABLE, trouble));
         } else {
             link.tick(expectsAnswers);
+            ticker.sleep(Math.min(idleTicks, link.idleTicks(expectsAnswers)));
+        }
+    }
+
+    /** It sleeps until its next deadline. Only a flush or an event of the link can bring that forward, and both call this first. */
+    @Override
+    public void wake() {
+        skipThrough(ticker.ticks());
+        ticker.sleep(0);
+    }
+
+    private void skipThrough(long tick) {
+        for (; linkTick < tick; linkTick++) {
+            link.skipTick(expectsAnswers);
         }
     }
 
@@ -416,6 +438,7 @@ final class Session implements Link.Listener {
     }
 
     private void flush() {
+        wake();
         for (Request request = nextRequest(); request != null; request = nextRequest()) {
             link.send(request);
         }
@@ -433,7 +456,7 @@ final class Session implements Link.Listener {
             leaveSent = true;
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
-        boolean sendOperations = ticks >= backOffUntilTick && window.hasSendable(System.nanoTime());
+        boolean sendOperations = ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = !isOpen() && mayForget();
         if (forgetSent
                 || !(sendOperations || checkInDue || cancelWanted || forget || done.isUnsent())
@@ -481,7 +504,7 @@ final class Session implements Link.Listener {
      */
     private boolean isLeaving() {
         boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;
-        return isClosing() && unused && !mayForget() && !leaveAnswered && ticks - closingSinceTick < LEAVE_TICKS;
+        return isClosing() && unused && !mayForget() && !leaveAnswered && ticker.ticks() - closingSinceTick < LEAVE_TICKS;
     }
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
@@ -573,7 +596,7 @@ final class Session implements Link.Listener {
             wakeCallers();
         }
         link.stop();
-        servers.loop().removeTicker(ticker);
+        ticker.stop();
         onEnd.accept(this);
         news.deliver();
         opened.completeExceptionally(error);

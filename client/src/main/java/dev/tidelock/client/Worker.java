@@ -43,7 +43,7 @@ public final class Worker implements AutoCloseable {
     private final Reopening<PortReader> work;
     private final Reopening<PortWriter> results;
     private final Callback taker = new Taker();
-    private final Runnable ticker = this::tick;
+    private final Ticker ticker;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     // Handlers' threads use these two as well.
@@ -61,6 +61,7 @@ public final class Worker implements AutoCloseable {
 
     Worker(Tidelock cluster, Loop loop, PortReader reader, PortWriter writer, int concurrency, Handler handler) {
         this.loop = loop;
+        ticker = new Ticker(loop, this::tick);
         this.handler = handler;
         this.concurrency = concurrency;
         work = new Reopening<>(reader, port -> cluster.readerAsync(port, SessionOptions.ephemeral()));
@@ -69,7 +70,7 @@ public final class Worker implements AutoCloseable {
 
     void start(Runnable onEnd) {
         var unused = ended.whenComplete((nothing, error) -> onEnd.run());
-        loop.executor().execute(() -> loop.addTicker(ticker));
+        loop.executor().execute(ticker::start);
         advanceSoon();
     }
 
@@ -176,7 +177,7 @@ public final class Worker implements AutoCloseable {
 
     private void stop() {
         stopped = true;
-        loop.removeTicker(ticker);
+        ticker.stop();
         TidelockException cause = failure;
         var unused = CompletableFuture.allOf(work.close(), results.close())
                 .handle((nothing, error) -> cause == null ? ended.complete(null) : ended.completeExceptionally(cause));
