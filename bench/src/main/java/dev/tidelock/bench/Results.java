@@ -111,7 +111,8 @@ final class Results implements AutoCloseable {
                 connector,
                 name -> new LiveChecker(
                         name,
-                        Objects.requireNonNull(workload.deployments().get(name)).connector(), partial));
+                        Objects.requireNonNull(workload.deployments().get(name)).connector(),
+                        partial));
     }
 
     KeyedChecker keyedChecker(String connector) {

@@ -19,6 +19,10 @@ final class Grace {
         leftTicks = grantedTicks;
     }
 
+    boolean isAdvised() {
+        return advisedTicks > 0;
+    }
+
     int leftTicks() {
         return leftTicks;
     }

@@ -144,6 +144,10 @@ final class Link {
         return current != null && current.call.isReady();
     }
 
+    boolean isCrowded() {
+        return current != null && current.grace.isAdvised();
+    }
+
     void send(Request request) {
         if (current != null) {
             current.call.sendMessage(feed == null ? request : feed.withReport(request));
@@ -238,8 +242,6 @@ final class Link {
         }
         if (outcomes >= BUSY_OUTCOMES || feed != null) {
             copies.stream().filter(copy -> !copy.equals(stream.address)).forEach(servers::standBy);
-        } else if (outcomes > 0 && Boolean.getBoolean("sb")) {
-            copies.stream().filter(copy -> !copy.equals(stream.address)).limit(1).forEach(servers::standBy);
         }
         standbyInTicks = STANDBY_TICKS;
         outcomes = 0;

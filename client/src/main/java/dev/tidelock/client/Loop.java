@@ -10,15 +10,15 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.stream.Stream;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,9 @@ final class Loop {
 
     private final EventLoop executor;
     /** A timing wheel. A ticker that was woken early also stays in its old slot, where it is no longer due. */
-    private final List<Queue<Ticker>> wheel = Stream.<Queue<Ticker>>generate(ArrayDeque::new).limit(LONGEST_SLEEP_TICKS + 2).toList();
+    private final List<Queue<Ticker>> wheel = Stream.<Queue<Ticker>>generate(ArrayDeque::new)
+            .limit(LONGEST_SLEEP_TICKS + 2)
+            .toList();
 
     private final AtomicLong tick = new AtomicLong();
     private int tickers;

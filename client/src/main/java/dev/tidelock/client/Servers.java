@@ -158,8 +158,7 @@ final class Servers {
             // There is no name to look up, and gRPC would start a thread for each dial of a crowd.
             builder.offloadExecutor(loop.executor());
         }
-        return builder
-                .executor(loop.executor())
+        return builder.executor(loop.executor())
                 .idleTimeout(idle.toSeconds(), TimeUnit.SECONDS)
                 .build();
     }

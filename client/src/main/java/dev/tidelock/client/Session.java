@@ -376,7 +376,7 @@ final class Session implements Link.Listener {
             }
             if (ticks == backOffUntilTick
                     || (isClosing() && ticks - closingSinceTick == LEAVE_TICKS)
-                    || (ticks % LAZY_DONE_TICKS == 0 && done.isUnsent())) {
+                    || (ticks % lazyDoneTicks() == 0 && done.isUnsent())) {
                 flushIn(0);
             }
             expectsAnswers = window.unsettled() > 0 || !isOpen() || done.isAwaited();
@@ -397,6 +397,13 @@ final class Session implements Link.Listener {
     public void wake() {
         skipThrough(ticker.ticks());
         ticker.sleep(0);
+    }
+
+    /** Nobody resumes a throwaway name, so its {@code done} only frees memory. A crowded server has more use for the time. */
+    private int lazyDoneTicks() {
+        return options.forgetOnClose() && !options.expires() && link.isCrowded()
+                ? 4 * LAZY_DONE_TICKS
+                : LAZY_DONE_TICKS;
     }
 
     private void skipThrough(long tick) {
@@ -504,7 +511,11 @@ final class Session implements Link.Listener {
      */
     private boolean isLeaving() {
         boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;
-        return isClosing() && unused && !mayForget() && !leaveAnswered && ticker.ticks() - closingSinceTick < LEAVE_TICKS;
+        return isClosing()
+                && unused
+                && !mayForget()
+                && !leaveAnswered
+                && ticker.ticks() - closingSinceTick < LEAVE_TICKS;
     }
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
