@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.List;
@@ -92,6 +95,11 @@ public abstract class OwnEnd extends LiveEnd {
         return false;
     }
 
+    public boolean isJoinInput() {
+        KeyedStore keyed = store.keyed();
+        return kind() == End.Kind.PUSH && keyed != null && keyed.definition instanceof Primitive.Join;
+    }
+
     /** Whether the end holds as many bytes as it may. */
     public boolean isOverLimit() {
         return false;
@@ -153,9 +161,12 @@ public abstract class OwnEnd extends LiveEnd {
         noteUse(use.lane());
     }
 
-    /** For how many steps its free lanes would take turns in their present order. It may be too few, if each would not get two. */
+    /**
+     * For how many steps its free lanes would take turns in their present order, and leave the places that rounds count on. It may be too
+     * few, if each would not get two.
+     */
     public long stepsInTurn() {
-        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : Long.MAX_VALUE;
+        long steps = freeLanes == 0 || freeLanes > MOST_LANES_IN_TURN ? 0 : free - reserved;
         int turn = 0;
         for (Lane lane = first(); lane != null && steps > 0; lane = lane.next) {
             long most = Math.min(lane.free(), Integer.MAX_VALUE) * freeLanes + turn++;

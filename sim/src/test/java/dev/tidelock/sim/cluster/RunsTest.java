@@ -55,6 +55,7 @@ class RunsTest {
         (in, x, w) { sync(in, x) sync(in, m) fifo<50>(m, w) }                    | in=0 x=1 m=1 w=1
         (in, x, y) { fifo<50>(in, m) sync(m, x) sync(m, y) }                     | in=1 m=1 x=0 y=1
         (a, b, out) { sync(a, out) sync(b, out) }                                | a=1 b=2 out=0
+        (a, b, out) { sync(a, out) sync(b, out) }                                | a=1 b=0 out=0
         (a, b, out) { sync(a, m) sync(b, m) sync(m, out) }                       | a=1 b=1 m=1 out=0
         (in, x, y) { sync(in, m) sync(m, x) sync(m, y) }                         | in=0 m=1 x=1 y=1
         (in, x, y) { filter<"value.n > 1">(in, x) filter<"value.n > 8">(in, y) } | in=0 x=1 y=2
@@ -116,6 +117,22 @@ class RunsTest {
 
         assertThat(Iterables.concat(first.taken, second.taken)).containsExactlyInAnyOrderElementsOf(items);
         assertThat(again.taken).isEqualTo(second.taken);
+    }
+
+    @Test
+    void aNearWritersRunLeavesTheTakesOnWhichARoundCounts() {
+        Lockstep cluster = new Lockstep("(far, near, out) { sync(far, out) sync(near, out) }", "far=1 near=0 out=0");
+        Service far = cluster.open("far");
+        Service near = cluster.open("near");
+        cluster.open("out").takeAll(20);
+        cluster.spread(20);
+
+        far.putAll(Collections.nCopies(5, Value.NULL));
+        cluster.run(15);
+        near.putAll(Collections.nCopies(20, Value.NULL));
+        cluster.run(200);
+
+        assertThat(List.of(far.completions(), near.completions())).containsExactly(5, 15);
     }
 
     @Test
