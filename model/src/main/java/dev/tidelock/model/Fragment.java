@@ -1,5 +1,6 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -8,9 +9,14 @@ import java.util.List;
  * @param region numbers the region within its deployment
  * @param rank unique among the region's fragments; of those that reach each other, the lowest is their tree's root
  * @param nodes each node's name, by the index that atoms, ends and cuts use
+ * @param relaysOnly whether it has several neighbours and yet decides no step across a cut, since rank 0 takes part in them all
  */
 public record Fragment(
-        int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
+        int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean relaysOnly) {
+    public Fragment(int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
+        this(region, shard, rank, nodes, atoms, ends, cuts, false);
+    }
+
     /**
      * A channel other than a fifo.
      *

@@ -56,6 +56,9 @@ public final class BufferEnd extends OwnEnd {
     /** Only at an end of a keyed buffer that steps use. Its twin is then hidden inside the buffer. */
     private @Nullable Coupling coupling;
 
+    /** The {@link #pastBlockers} when a step last used such an end. */
+    private long reasonsBeforeLastUse = Long.MIN_VALUE;
+
     /** The way to the other half of a split buffer. */
     @Nullable
     BufferHalf half;
@@ -209,7 +212,7 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public boolean isKnown() {
         for (BufferEnd other : affecting) {
-            if (other.uses > 0 || other.reserved > 0) {
+            if (other.uses > 0 || (other.reserved > 0 && (other.region.equals(region) || !other.hasHadTurn()))) {
                 return false;
             }
         }
@@ -218,6 +221,22 @@ public final class BufferEnd extends OwnEnd {
                 && yielding == null
                 && !awaitsDisk()
                 && !(kind() == End.Kind.PUSH && isOverLimit());
+    }
+
+    /**
+     * A steady stream into a keyed buffer may bring nothing out, and must not keep an output from being a reason for ever. So the two take
+     * turns. A round that has reserved room here falls short if it meets such a reason.
+     */
+    private boolean hasHadTurn() {
+        return coupling != null && reasonsBeforeLastUse == pastBlockers();
+    }
+
+    private long pastBlockers() {
+        long count = 0;
+        for (BufferEnd other : affected) {
+            count += other.pastReasons;
+        }
+        return count;
     }
 
     @Override
@@ -453,6 +472,7 @@ public final class BufferEnd extends OwnEnd {
         super.applied(use, effect, durable);
         needMet();
         if (coupling != null) {
+            reasonsBeforeLastUse = pastBlockers();
             coupling.used(use.stepId());
         } else {
             tellOtherEnd(1);

@@ -36,6 +36,9 @@ final class ReadAhead extends Occupant.Paged {
     /** See {@link ChunkIo#chunkGrowth}. It follows the last chunk that was read. */
     private int growth = 1;
 
+    /** It doubles while reads fail, so that one failure costs the reader little. */
+    private long retryMillis;
+
     private long seenStart;
     private boolean wanted = true;
 
@@ -53,7 +56,7 @@ final class ReadAhead extends Occupant.Paged {
         this.part = end.region.part;
         this.items = end.store.items();
         this.review = review;
-        this.retry = new Chore(part.context.timers.afterMillis(Pager.RETRY_MILLIS), review::schedule);
+        this.retry = new Chore(work -> part.context.timers.afterMillis(retryMillis).accept(work), review::schedule);
         this.readyTicket = part.context.ticket();
         this.seenStart = items.start();
     }
@@ -155,6 +158,7 @@ final class ReadAhead extends Occupant.Paged {
 
     private void loaded(Segment segment, List<Value> values) {
         endRead(segment);
+        retryMillis = 0;
         if (part.isAlive()) {
             part.context.count(Counter.CHUNKS_LOADED);
             ChunkIo io = part.context.host.chunks();
@@ -174,7 +178,10 @@ final class ReadAhead extends Occupant.Paged {
 
     private void readFailed(Segment segment) {
         endRead(segment);
-        retry.schedule();
+        if (!retry.isQueued()) {
+            retry.schedule();
+            retryMillis = Math.clamp(2 * retryMillis, 1, Pager.RETRY_MILLIS);
+        }
     }
 
     private void endRead(Segment segment) {

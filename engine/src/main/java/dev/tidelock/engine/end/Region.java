@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
@@ -114,6 +116,11 @@ public abstract class Region {
 
     public void schedule() {
         run.schedule();
+    }
+
+    /** Has those of these regions of its part that are due run in this order. */
+    protected void reorder(Stream<Region> regions) {
+        part.firing.reorder(regions.distinct().map(region -> region.run).filter(Chore::isQueued).toList());
     }
 
     /** To be asked once the turn has fired. */

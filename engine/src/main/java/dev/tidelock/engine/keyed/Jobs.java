@@ -134,6 +134,11 @@ final class Jobs implements Kind {
     private int window = 1;
 
     private boolean mayOfferMore;
+    private boolean expiryAwaitsRounds;
+
+    // When a lease was last found to have ended, and the index past the results that rounds held then.
+    private long notedNanos = Long.MIN_VALUE;
+    private long notedResults;
 
     /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
     private boolean offersAreOutdated;
@@ -186,8 +191,13 @@ final class Jobs implements Kind {
 
     @Override
     public long advance() {
+        expiryAwaitsRounds = false;
         // A result that has yet to be read may have come in time.
         while (results.items.size() == 0 && leaseEndNanos() <= table.nowNanos() && mayFinish()) {
+            expiryAwaitsRounds = isAmidStep() || mayHaveResultInDoubt();
+            if (expiryAwaitsRounds) {
+                break;
+            }
             if (!fail(leased.getFirst(), EXPIRED, 0)) {
                 readAhead(leased.stream().takeWhile(job -> job.time + leaseNanos <= table.nowNanos()));
                 break;
@@ -205,7 +215,7 @@ final class Jobs implements Kind {
         boolean done = offer();
         releaseInlet();
         long dueNanos = Math.min(
-                results.items.size() == 0
+                results.items.size() == 0 && !expiryAwaitsRounds
                         ? leaseEndNanos()
                         : awaitsSealing() ? table.nowNanos() + SEALING_NANOS : NEVER,
                 postponed.isEmpty() ? NEVER : postponed.element().time);
@@ -222,7 +232,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean awaitsRounds() {
-        return isStale(WORK);
+        return expiryAwaitsRounds || isStale(WORK);
     }
 
     @Override
@@ -452,6 +462,22 @@ final class Jobs implements Kind {
             finish(job, OUT, output(value).text(",\"value\":").item(result.value()));
         }
         return value != null;
+    }
+
+    /** Whether an undecided step may both take a job and answer one. No lease may end between its two halves. */
+    private boolean isAmidStep() {
+        return work.outer.region.equals(results.outer.region) && work.undecided() > 0 && results.undecided() > 0;
+    }
+
+    /** Another shard may have acknowledged a result that was prepared here before the first lease ended. Later ones are not awaited. */
+    private boolean mayHaveResultInDoubt() {
+        long heldResults = results.items.end() + results.outer.uses;
+        if (notedNanos < leaseEndNanos()) {
+            notedNanos = table.nowNanos();
+            notedResults = heldResults;
+        }
+        notedResults = Math.min(notedResults, heldResults);
+        return results.items.end() < notedResults;
     }
 
     private boolean mayFinish() {

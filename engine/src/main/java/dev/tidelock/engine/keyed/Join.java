@@ -255,7 +255,11 @@ final class Join implements Kind {
     @Override
     public int groupRoom(int input, Value item) {
         int places = hasMemory() ? Math.clamp(freePlaces(), 0, inlets.size()) : 0;
-        return places == inlets.size() || isPartner(input, item) ? Ends.AMPLE : places;
+        if (places == inlets.size() || isPartner(input, item)) {
+            return Ends.AMPLE;
+        }
+        // Steps that need one place could otherwise always keep one under way, and starve a step that needs several.
+        return isCrowded() ? 0 : places;
     }
 
     private boolean isPartner(int input, Value item) {

@@ -18,6 +18,7 @@ import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -56,6 +57,10 @@ public final class KeyedBuffer extends Region {
     private boolean settled;
     private boolean absorbed;
     private boolean working;
+
+    /** Whether inputs have competed for a join's places since the last run. The one that was served longest ago then tries first. */
+    private volatile boolean lacksPlaces;
+
     private long dueNanos = Kind.NEVER;
     private Timers.@Nullable Timer timer;
 
@@ -153,6 +158,13 @@ public final class KeyedBuffer extends Region {
         boolean pagesMore = kind.hasRows() && table.pager.review(settled);
         settled &= !pagesMore;
         conclude();
+        if (lacksPlaces) {
+            lacksPlaces = false;
+            reorder(table.queues.subList(0, store.inputs()).stream()
+                    .map(inlet -> inlet.outer)
+                    .sorted(Comparator.comparingLong(input -> input.servedTicket))
+                    .map(input -> input.region));
+        }
         if (settled) {
             setTimer();
         } else {
@@ -297,7 +309,11 @@ public final class KeyedBuffer extends Region {
 
         @Override
         public int groupRoom(Value item) {
-            return end < store.inputs() ? kind.groupRoom(end, item) : Ends.AMPLE;
+            int room = end < store.inputs() ? kind.groupRoom(end, item) : Ends.AMPLE;
+            if (room != Ends.AMPLE) {
+                lacksPlaces = true;
+            }
+            return room;
         }
 
         @Override

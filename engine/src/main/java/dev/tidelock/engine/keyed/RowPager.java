@@ -48,6 +48,9 @@ final class RowPager extends Occupant.Paged {
     private long wantedBytes;
     private boolean reading;
 
+    /** One failed read fails its whole batch, so batches shrink until some get through. */
+    private long batchBytes = BATCH_BYTES;
+
     private long evictedDownToBytes = Long.MAX_VALUE;
     private long nextToPage;
     private long nextToCompact;
@@ -88,7 +91,7 @@ final class RowPager extends Occupant.Paged {
             wanted.add(row.pagedIndex(item));
         }
         wantedBytes += Math.max(BATCH_BYTES / BATCH_ROWS, row.bytesFrom(0) - row.bytesFrom(count));
-        return !reading && wantedBytes < BATCH_BYTES;
+        return !reading && wantedBytes < batchBytes;
     }
 
     /** Whether the kind has missed an item in this run. */
@@ -203,7 +206,7 @@ final class RowPager extends Occupant.Paged {
                 waits |= items == null;
             }
             nextToCompact = waits ? nextToCompact : row.id + 1;
-            if (wantedBytes >= BATCH_BYTES) {
+            if (wantedBytes >= batchBytes) {
                 break;
             }
         }
@@ -247,9 +250,13 @@ final class RowPager extends Occupant.Paged {
                             for (int place = 0; place < values.size(); place++) {
                                 batch.put(onDisk.get(place), values.get(place));
                             }
+                            batchBytes = Math.min(BATCH_BYTES, 2 * batchBytes);
                             done.run();
                         },
-                        () -> table.part.context.timers.after(RETRY_NANOS, done));
+                        () -> {
+                            batchBytes = Math.max(1, reservedBytes / 2);
+                            table.part.context.timers.after(RETRY_NANOS, done);
+                        });
     }
 
     private void setInUse(TableRow row, int first, @Nullable Boolean used) {

@@ -14,6 +14,7 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,13 +23,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Helps a request whose partners never wait together, because younger steps use each as it comes. Once it has been passed at every
  * end that it lacks, it waits for the rarest of them. When that is back, all are kept from younger steps: for as long as the others
  * should take, and at most for the request's age or the connector's patience, besides the round trips. After a wait in vain, the next
- * comes when its age has doubled. This is best effort, and lies outside the bound on progress.
+ * comes when its age has doubled. No other request waits for the same partner until that has been back, and no step is kept back twice.
+ * So patience adds one wait at most to the bound on progress.
  */
 final class Waits {
     private static final int REVIEWS_IN_PATIENCE = 20;
@@ -52,7 +55,8 @@ final class Waits {
         /** Whether the rarest end is back, or about to be. */
         boolean keeps;
 
-        boolean hasDelayedStep;
+        /** The ends of the steps that it has kept back. */
+        final BitSet delayed = new BitSet();
 
         Timers.Timer timer;
 
@@ -78,8 +82,8 @@ final class Waits {
             if (!lane.isFree()
                     || lane.since > since
                     || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE)
-                    || ends.stream().allMatch(Waits.this::isAtHand)) {
-                if (hasDelayedStep) {
+                    || isMet()) {
+                if (!delayed.isEmpty()) {
                     helped.put(lane.end, ends);
                 }
                 end();
@@ -91,6 +95,10 @@ final class Waits {
                 timer.cancel();
                 timer = context.timers.after(keepNanos(), this::giveUp);
             }
+        }
+
+        private boolean isMet() {
+            return ends.stream().allMatch(Waits.this::isAtHand);
         }
 
         private long keepNanos() {
@@ -117,6 +125,10 @@ final class Waits {
         private void end() {
             timer.cancel();
             ends.forEach(waits::remove);
+            if (keeps && !isMet()) {
+                long nowTicket = context.ticket();
+                Stream.concat(ends.stream(), delayed.stream().boxed()).forEach(end -> inVain.put(end, nowTicket));
+            }
             pause(lane);
             planAfresh();
         }
@@ -142,6 +154,9 @@ final class Waits {
     private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
 
     private final Map<LiveEnd, Pause> pauses = new HashMap<>(0);
+
+    /** When a wait last ended in vain that needed an end, or kept one of its steps back. */
+    private final Map<Integer, Long> inVain = new HashMap<>(0);
 
     /** The far ports whose clients may be about to ask again, and since when. */
     private final Map<Integer, Long> expected = new HashMap<>(0);
@@ -193,14 +208,22 @@ final class Waits {
             Lane lane = view.finder.lane(step.end(use), step.choice(use));
             if (lane != null
                     && (lane.equals(wait.lane)
+                            || lane.since < inVainTicket(step.end(use))
                             || (lane.since < wait.since && !wait.equals(waits.get(step.end(use)))))) {
                 return false;
             }
             local &= view.end(step.end(use)).piece.isOwn();
             closing |= lane != null && lane.isClosing();
         }
-        wait.hasDelayedStep |= !(local && closing);
-        return !(local && closing);
+        if (local && closing) {
+            return false;
+        }
+        IntStream.range(0, step.uses()).map(step::end).forEach(wait.delayed::set);
+        return true;
+    }
+
+    private long inVainTicket(int end) {
+        return inVain.getOrDefault(end, Long.MIN_VALUE);
     }
 
     /**
@@ -319,7 +342,7 @@ final class Waits {
         long since = passedSince(lane);
         return view.scope
                 .prospects()
-                .given(new Outlook(view), end -> hasPassed(view.end(end), since), limit)
+                .given(new Outlook(view), end -> hasPassed(view.end(end), Math.max(since, inVainTicket(end))), limit)
                 .candidate(lane.end.viewIndex, _ -> true)
                 .filter(step -> step.ends().stream()
                                 .filter(end -> !view.end(end).definition.lossy())

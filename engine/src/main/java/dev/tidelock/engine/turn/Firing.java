@@ -3,6 +3,8 @@ package dev.tidelock.engine.turn;
 import dev.tidelock.engine.Host;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,15 @@ public final class Firing {
         public void acceptFirst(Runnable work) {
             accept(work);
             regions.addFirst(regions.removeLast());
+        }
+
+        /** Has these regions, which are all queued, run in this order. The others keep their places. */
+        public void reorder(List<? extends Runnable> queued) {
+            Iterator<? extends Runnable> next = queued.iterator();
+            for (int left = regions.size(); left > 0; left--) {
+                Runnable region = regions.remove();
+                regions.add(queued.contains(region) ? next.next() : region);
+            }
         }
     }
 

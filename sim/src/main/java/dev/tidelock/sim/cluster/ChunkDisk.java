@@ -5,6 +5,8 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.model.Value;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,16 +30,19 @@ final class ChunkDisk {
     /** The chunks that have been asked for, and not yet read with success. */
     private final Map<Chunk, Long> readsBegunNanos = new HashMap<>();
 
-    ChunkDisk(World world, SplittableRandom random) {
+    /** The reads that the disk has yet to answer. */
+    private final Multiset<Chunk> reading = HashMultiset.create();
+
+    ChunkDisk(World world, SplittableRandom random, boolean maySeal) {
         this.world = world;
         this.random = random;
-        this.seals = random.nextBoolean();
+        this.seals = random.nextBoolean() && maySeal;
     }
 
-    /** How long the disk has kept a leader waiting for that item. */
+    /** How long the disk has kept a leader waiting for that item. It is 0 unless the disk owes an answer now. */
     long readingNanos(Items items, long index) {
         long nowNanos = world.clock.nanos();
-        return ChunkFiles.describe(items, index) instanceof Effect.AppendChunk sealed
+        return ChunkFiles.describe(items, index) instanceof Effect.AppendChunk sealed && reading.contains(sealed.chunk())
                 ? nowNanos - readsBegunNanos.getOrDefault(sealed.chunk(), nowNanos)
                 : 0;
     }
@@ -64,14 +69,16 @@ final class ChunkDisk {
                 if (++writes % WRITES_FOR_EACH_MERGE == 0) {
                     largeUntilNanos = world.clock.nanos() + 2 * slowestNanos;
                 }
-                answer("write", () -> written.accept(world.chunks.write(items)), failed);
+                answer("write", () -> {}, () -> written.accept(world.chunks.write(items)), failed);
             }
 
             @Override
             public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
                 readsBegunNanos.putIfAbsent(chunk, world.clock.nanos());
+                reading.add(chunk);
                 answer(
                         "read",
+                        () -> reading.remove(chunk),
                         () -> {
                             readsBegunNanos.remove(chunk);
                             loaded.accept(world.chunks.read(chunk));
@@ -79,12 +86,15 @@ final class ChunkDisk {
                         failed);
             }
 
-            private void answer(String call, Runnable succeeded, Runnable failed) {
+            private void answer(String call, Runnable over, Runnable succeeded, Runnable failed) {
                 boolean fails = random.nextInt(CALLS_FOR_EACH_FAILURE) == 0;
                 if (fails) {
                     world.count("chunk's " + call + " fails");
                 }
-                world.clock.after(random.nextLong(slowestNanos), () -> inputs.accept(fails ? failed : succeeded));
+                world.clock.after(random.nextLong(slowestNanos), () -> {
+                    over.run();
+                    inputs.accept(fails ? failed : succeeded);
+                });
             }
         };
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.sim.cluster;
 
+import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +36,39 @@ final class FoldedScenarios {
     private final List<String> ports = new ArrayList<>();
     private final Map<String, Integer> shards = new TreeMap<>();
 
+    /** Over how many shards each tree may spread, if it is not to stay on one. */
+    private int treeShards;
+
     private FoldedScenarios(SplittableRandom random) {
         this.random = random;
     }
 
     static Scenario draw(SplittableRandom random) {
         return new FoldedScenarios(random).build();
+    }
+
+    /** Trees that span several shards each, and share them, so that fragments with several neighbours fold. */
+    static Scenario drawDeep(SplittableRandom random) {
+        while (true) {
+            Scenario scenario = new FoldedScenarios(random).buildDeep();
+            if (scenario.plan().parts().stream().flatMap(part -> part.fragments().stream()).anyMatch(Fragment::relaysOnly)) {
+                return scenario;
+            }
+        }
+    }
+
+    private Scenario buildDeep() {
+        treeShards = 2 + random.nextInt(3);
+        body.append(CORES.get(random.nextInt(CORES.size())));
+        List.of("a", "b", "m", "x", "y").forEach(node -> shards.put(node, 0));
+        List.of("a", "b").forEach(node -> connect(writers(stray(1), 2), node));
+        List.of("x", "y").forEach(node -> connect(node, readers(stray(1), 2)));
+        return finish();
+    }
+
+    /** The shard of a subtree whose parent is on that one. */
+    private int stray(int shard) {
+        return treeShards > 0 && random.nextInt(3) == 0 ? 1 + random.nextInt(treeShards) : shard;
     }
 
     private Scenario build() {
@@ -60,6 +88,10 @@ final class FoldedScenarios {
             }
             shard += random.nextInt(4) == 0 ? 0 : 1;
         }
+        return finish();
+    }
+
+    private Scenario finish() {
         return Scenario.placed(Scenario.compile("(%s) { %s }".formatted(String.join(", ", ports), body)), shards);
     }
 
@@ -78,7 +110,7 @@ final class FoldedScenarios {
         int branches = levels == 0 ? 0 : random.nextInt(3) + levels - 1;
         for (int branch = 0; branch < Math.min(2, branches); branch++) {
             String channel = random.nextBoolean() ? "sync" : EXPRESSIONS.get(random.nextInt(EXPRESSIONS.size()));
-            body.append(" %s(%s, %s)".formatted(channel, writers(shard, levels - 1), node));
+            body.append(" %s(%s, %s)".formatted(channel, writers(stray(shard), levels - 1), node));
         }
         if (branches == 0) {
             ports.add(node);
@@ -92,8 +124,8 @@ final class FoldedScenarios {
             ports.add(node);
             return node;
         }
-        String left = readers(shard, levels - 1);
-        String right = readers(shard, levels - 1);
+        String left = readers(stray(shard), levels - 1);
+        String right = readers(stray(shard), levels - 1);
         body.append(
                 random.nextBoolean()
                         ? " xrouter(%s, %s, %s)".formatted(node, left, right)

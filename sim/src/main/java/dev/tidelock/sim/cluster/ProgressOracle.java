@@ -6,6 +6,11 @@ import com.google.common.collect.Sets;
 import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
+import dev.tidelock.automaton.search.Automaton;
+import com.google.common.primitives.Longs;
+import dev.tidelock.automaton.search.Ends;
+import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
@@ -149,11 +154,13 @@ final class ProgressOracle {
                 .orElseThrow();
     }
 
-    /** A full join or jobs may have room for some items. It counts as uncertain. */
+    /** A join's room depends on the item, and the answers to jobs need none. */
     private boolean hasRoom(EndStore push) {
         KeyedStore keyed = push.keyed();
         if (keyed != null) {
-            return keyed.held() < keyed.buffer.capacity();
+            return keyed.definition instanceof Primitive.Join
+                    || keyed.outer.indexOf(push) > 0
+                    || keyed.held() < keyed.buffer.capacity();
         }
         Buffer buffer = buffer(push.end());
         return stored(buffer.readerShard(), End.Kind.POP, buffer.name())
@@ -207,11 +214,16 @@ final class ProgressOracle {
                             });
         }
 
-        /** As if no item were a partner. */
+        /** An item needs no place if an open group of its key lacks its input. */
         @Override
         public int groupRoom(int index, Value item) {
             KeyedStore join = Objects.requireNonNull(ends.get(index).keyed());
-            return (int) Math.max(0, join.buffer.capacity() - join.held());
+            String key = new Keys(((Primitive.Join) join.definition).key()).of(item);
+            int input = join.outer.indexOf(ends.get(index));
+            long lacking = join.rows().stream()
+                    .filter(group -> group.timeNanos >= 0 && group.key.equals(key) && !Longs.contains(group.marks(), input))
+                    .count();
+            return lacking > ends.get(index).items().size() ? AMPLE : (int) Math.max(0, join.buffer.capacity() - join.held());
         }
 
         @Override
@@ -224,13 +236,7 @@ final class ProgressOracle {
         @Override
         public boolean certain(int index) {
             String name = ends.get(index).end().name();
-            EndStore stored = ends.get(index);
-            return !inDoubt.contains(name)
-                    && !clientsInDoubt.containsKey(name)
-                    && (stored.keyed() == null
-                            || stored.end().kind() == End.Kind.POP
-                            || groupRoom(index, Value.NULL)
-                                    >= (stored.keyed().definition instanceof Primitive.Join join ? join.inputs() : 1));
+            return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name);
         }
 
         @Override

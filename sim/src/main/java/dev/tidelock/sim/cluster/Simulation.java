@@ -73,14 +73,20 @@ public final class Simulation {
 
     /** A run under steady load that holds each step to the {@link WaitBound}. The seed scales its delays by 1, 10 or 100. */
     public static Summary runTimed(long seed) {
-        return runTimed(seed, Scenario::drawContested);
+        return runTimed(seed, Scenario::drawContested, 0);
     }
 
-    private static Summary runTimed(long seed, Function<SplittableRandom, Scenario> draw) {
+    /** As {@link #runTimed}, with patience. One seed in four has a delay, a join or jobs instead. */
+    public static Summary runPatient(long seed) {
+        return seed % 4 == 0 ? runTimed(seed, Scenario::drawKeyed, 0) : runTimed(seed, Scenario::drawContested, 50);
+    }
+
+    private static Summary runTimed(long seed, Function<SplittableRandom, Scenario> draw, long patienceMillis) {
+        int scale = List.of(1, 10, 100).get(Math.floorMod(seed, 3));
         return run(
                 seed,
-                new Pace(List.of(1, 10, 100).get(Math.floorMod(seed, 3)), true),
-                random -> draw.apply(random).withPatience(0),
+                new Pace(scale, true),
+                random -> draw.apply(random).withPatience(scale * patienceMillis),
                 Simulation::runWithinBound);
     }
 
@@ -98,9 +104,10 @@ public final class Simulation {
 
     /** On a connector whose fragments fold. One seed in eight is as {@link #runTimed}, and the others as {@link #run}. */
     public static Summary runFolded(long seed) {
+        Function<SplittableRandom, Scenario> draw = seed % 5 < 2 ? FoldedScenarios::drawDeep : FoldedScenarios::draw;
         return seed % 8 == 0
-                ? runTimed(seed, FoldedScenarios::draw)
-                : run(seed, Pace.ERRATIC, FoldedScenarios::draw, simulation -> simulation.runWithFaults(() -> {}));
+                ? runTimed(seed, draw, 0)
+                : run(seed, Pace.ERRATIC, draw, simulation -> simulation.runWithFaults(() -> {}));
     }
 
     /** As {@link #run}, on a connector whose steps often fire in runs. */

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the shards of one side to the bound of promise 5, by looking at a {@link ProgressOracle} again and again. Within the bound,
  * a request that has a step all the while must be served, or lose a partner to another step. After it, it may lose none to a step
- * of younger requests.
+ * of younger requests. A connector's patience adds one wait. No engine can deliver an item sooner than its disk does, so a request's
+ * clock stands still while a stalled disk owes an item that it needs.
  */
 final class WaitBound {
     /** For the way to a client and back, and for turns. */
@@ -95,12 +98,15 @@ final class WaitBound {
         private final List<End> ends;
         private final Prospects prospects;
         private final RoundTrips roundTrips;
+        private ProgressOracle.State state;
         private long boundNanos;
         private final boolean mayAwaitBuffer;
         private final boolean hasPriority;
 
-        /** When a read was last seen to be stalled. A verdict must wait for the item, which may be a partner. */
-        private long stalledNanos = Long.MIN_VALUE;
+        private long lastLookNanos = world.clock.nanos();
+
+        /** How long a request that has timed out has waited for a stalled disk since. */
+        private final Map<Head, Long> stalled = new HashMap<>();
 
         /** When each was first seen. */
         private final Map<Head, Long> heads = new LinkedHashMap<>();
@@ -115,20 +121,30 @@ final class WaitBound {
         private final TreeMap<Long, Long> uses = new TreeMap<>();
 
         Group(ProgressOracle.State state) {
+            this.state = state;
             ends = state.ends.stream().map(EndStore::end).toList();
             prospects = new Prospects(state.fragments);
             hasPriority = state.fragments.stream()
                     .flatMap(fragment -> fragment.atoms().stream())
                     .anyMatch(atom -> atom.primitive() instanceof Primitive.PriorityMerger);
             roundTrips = new RoundTrips(world, state.fragments);
-            boundNanos = roundTrips.bound() * roundTrips.nanos() + SLACK_NANOS;
+            boundNanos = roundTrips.bound() * roundTrips.nanos() + SLACK_NANOS + waitNanos();
             mayAwaitBuffer = ends.stream().anyMatch(WaitBound.this::isBufferThatMayBeAReason);
+        }
+
+        /** Patience keeps a step back once at most. The times for two late votes come on top. */
+        private long waitNanos() {
+            long patienceNanos = world.operator.plan().settings().patienceMs() * Clock.MILLISECOND;
+            VoteTiming firstVote = new VoteTiming();
+            firstVote.echoed(roundTrips.nanos());
+            return patienceNanos == 0 ? 0 : patienceNanos + 2 * firstVote.lateNanos();
         }
 
         void check(ProgressOracle.State state) {
             if (mayAwaitBuffer && isCutOff()) {
                 return;
             }
+            this.state = state;
             long nowNanos = world.clock.nanos();
             Set<Head> present = new LinkedHashSet<>();
             IntStream.range(0, ends.size()).forEach(end -> present.addAll(state.heads(end)));
@@ -142,11 +158,13 @@ final class WaitBound {
                             || used.stream().anyMatch(head -> seenNanos(head) <= seenNanos(request) + boundNanos));
             heads.keySet().retainAll(present);
             enabled.keySet().retainAll(present);
+            stalled.keySet().retainAll(present);
             present.forEach(head -> heads.putIfAbsent(head, nowNanos));
-            present.stream().filter(this::isRequest).forEach(request -> checkServed(request, present, used, state));
+            present.stream().filter(this::isRequest).forEach(request -> checkServed(request, present, used));
             if (!hasPriority) {
                 used.stream().filter(head -> !isRefused(head)).forEach(this::checkNobodyPassed);
             }
+            lastLookNanos = nowNanos;
         }
 
         private long seenNanos(Head head) {
@@ -171,36 +189,42 @@ final class WaitBound {
                     && world.auditor.settlement(head.client(), head.position()) == null;
         }
 
-        private void checkServed(Head request, Set<Head> present, List<Head> used, ProgressOracle.State state) {
-            // No engine can deliver an item sooner than its disk does. That excuses no other step.
-            IntPredicate isStalled = end -> state.readingNanos(end) > roundTrips.nanos();
+        private void checkServed(Head request, Set<Head> present, List<Head> used) {
+            long nowNanos = world.clock.nanos();
             List<Head> others = present.stream()
                     .filter(head -> head.end() != request.end() || head.equals(request))
-                    .filter(head -> !isStalled.test(head.end()))
                     .toList();
-            boolean waits =
-                    step(request.end(), others, isStalled.negate().and(state::certain), step -> isInTime(step, others))
-                                    .isPresent()
-                            && used.stream()
-                                    .noneMatch(
-                                            head -> head.end() == request.end() || sharesStep(request, head, others));
-            if (IntStream.range(0, ends.size()).anyMatch(isStalled)) {
-                stalledNanos = world.clock.nanos();
+            long closingNanos = Math.min(overdueNanos(request), nowNanos - seenNanos(request));
+            if (awaitsDisk(request, others)) {
+                enabled.computeIfPresent(request, (_, sinceNanos) -> sinceNanos + nowNanos - lastLookNanos);
+                stalled.merge(request, closingNanos > 0 ? nowNanos - lastLookNanos : 0, Long::sum);
             }
-            long closingNanos =
-                    Math.min(overdueNanos(request), world.clock.nanos() - Math.max(seenNanos(request), stalledNanos));
             checkState(
-                    isCutOff() || closingNanos <= VERDICT_BOUNDS * boundNanos,
+                    isCutOff() || closingNanos - stalled.getOrDefault(request, 0L) <= VERDICT_BOUNDS * boundNanos,
                     "%s has had no verdict for %s times %s",
                     name(request),
                     VERDICT_BOUNDS,
                     limit());
-            if (!waits) {
+            if (step(request.end(), others, state::certain, step -> isInTime(step, others)).isEmpty()
+                    || used.stream().anyMatch(head -> head.end() == request.end() || sharesStep(request, head, others))) {
                 enabled.remove(request);
                 return;
             }
-            long waitedNanos = world.clock.nanos() - enabled.computeIfAbsent(request, _ -> world.clock.nanos());
+            long waitedNanos = nowNanos - enabled.computeIfAbsent(request, _ -> nowNanos);
             checkState(waitedNanos <= boundNanos, "%s has had a step for %s", name(request), limit());
+        }
+
+        /** Whether it has no step without a stalled item, and that item may be its partner, or is all that may rule its step out. */
+        private boolean awaitsDisk(Head request, List<Head> among) {
+            IntPredicate isStalled = end -> state.readingNanos(end) > roundTrips.nanos();
+            List<Head> loaded = among.stream().filter(head -> !isStalled.test(head.end())).toList();
+            IntPredicate certain = isStalled.negate().and(state::certain);
+            return loaded.size() < among.size()
+                    && step(request.end(), loaded, certain, step -> isInTime(step, loaded)).isEmpty()
+                    && prospects
+                            .given(new Among(state, loaded, state::certain), isStalled, Patience.ENDLESS)
+                            .step(request.end(), _ -> true)
+                            .isPresent();
         }
 
         /** A request that has timed out may have had its verdict, unless all its partners were there in time. */
@@ -257,7 +281,7 @@ final class WaitBound {
         private Optional<Prospects.Candidate> step(
                 int end, List<Head> among, IntPredicate certain, Predicate<Prospects.Candidate> wanted) {
             return prospects
-                    .given(new Among(among, certain), _ -> false, Patience.ENDLESS)
+                    .given(new Among(state, among, certain), _ -> false, Patience.ENDLESS)
                     .step(end, wanted);
         }
 
@@ -277,10 +301,15 @@ final class WaitBound {
     }
 
     /** Ends that have only these heads. */
-    private record Among(List<Head> heads, IntPredicate certainEnds) implements Ends {
+    private record Among(ProgressOracle.State state, List<Head> heads, IntPredicate certainEnds) implements Ends {
         @Override
         public boolean ready(int end) {
             return heads.stream().anyMatch(head -> head.end() == end);
+        }
+
+        @Override
+        public int groupRoom(int end, Value item) {
+            return state.groupRoom(end, item);
         }
 
         @Override

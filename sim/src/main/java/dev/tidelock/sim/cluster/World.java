@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import java.util.ArrayList;
@@ -40,7 +41,9 @@ final class World {
         this.pace = pace;
         this.random = random;
         this.network = new Network(clock, pace, random.split(), shards);
-        this.disk = new ChunkDisk(this, random.split());
+        // A steady load outruns a disk that has a chunk for each item, and a keyed buffer is then behind for good.
+        boolean keyed = scenario.connector().channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed);
+        this.disk = new ChunkDisk(this, random.split(), !(keyed && pace.steady()));
         this.operator = new Operator(this, scenario, random.split());
         operator.deploy();
         while (operator.isBusy()) {

@@ -63,6 +63,42 @@ class KeyedTest {
         assertThat(seeds.decided()).isEqualTo(1);
     }
 
+    @Test
+    void aBadPutVoidsNoRoundBeforeItAtAFarJoin() {
+        Lockstep cluster = new Lockstep(
+                "(a, out, late) { sync(a, in[1]) sync(a, in[2]) join<\"6 / value\", \"1h\", 100>(in[1..2], out, late) }",
+                "a=1 in[1]=0 in[2]=0 out=0 late=0");
+        Service writer = cluster.open("a");
+        cluster.spread(20);
+
+        for (int number : new int[] {1, 0, 2, 0, 3}) {
+            writer.put(Service.item(number));
+            cluster.run(3);
+        }
+        cluster.run(100);
+
+        assertThat(writer.completions()).isEqualTo(3);
+        assertThat(writer.refusals()).isEqualTo(2);
+        assertThat(cluster.count("aborted_rounds")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5473, 6336})
+    void aResultThatWasAcknowledgedInTimeCountsThoughItsRoundIsInDoubt(long seed) {
+        assertThat(Seeds.run(Simulation::runKeyed, seed, 1).failures()).isEmpty();
+    }
+
+    @Test
+    void rowsComeBackFromADiskThatFailsOneReadInTen() {
+        assertThat(Seeds.run(Simulation::runKeyed, 7909, 1).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3856, 4218})
+    void noLeaseEndsInsideAStepThatTakesAJobAndAnswersIt(long seed) {
+        assertThat(Seeds.run(Simulation::runKeyed, seed, 1).failures()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "in=1 m=0 out=2"})
     void aDelayHoldsExactlyItsPlacesForItsTime(String placement) {
