@@ -25,7 +25,7 @@ A dropped put fires at home, or is held with its client's next passing put. `why
 
 ## Figures
 
-`Hub SHAPE GROUPS SIZE...`, among the simulator's tests, runs `Lockstep` at a steady rate. Each pair is without folds and with them. *Kept* is what the hub's leader holds beyond a new one.
+`Hub`, among the simulator's tests, runs `Lockstep` at a steady rate. Each pair is without folds and with them. *Kept* is what the hub's leader holds beyond a new one.
 
 | Shape | Kept, KB | Allocated for a put, KB | Received for a put, bytes |
 |---|---|---|---|
@@ -115,10 +115,40 @@ One run each on the box gave 67,200 steps a second for 0.3.0 and 54,500 with fol
 
 So the protocol explains under 1%, and the cause is open. On the shared machine the compilers still took 1.15 cores after 25 s, against 0.64 in 0.3.0. The young generation is also five times as large, and is first touched under load.
 
+## Trees that span fragments
+
+The planner cuts a region only at pins. `delta` and `spray` give a star at every size that was tried: 40 groups of 20 or 200, on 12 or 48 shards. Deep trees need a second spread level.
+If that has shards to itself, the root already knew one end for each group. But where groups of different middle nodes share a shard, that has two neighbours, and nothing folded.
+
+| Option | Verdict |
+|---|---|
+| A middle fragment offers its whole subtree as one end | Not built. It would have to split shares and sum up votes, and a leaf in doubt could no longer ask the coordinator about its own share. It saves the root one end for each group. |
+| A home plans through its own folds | Not built. Its ports would have two planners, for drops and verdicts too. |
+| **Fold wherever the home never has to plan** | The compiler checks that the root takes part in every step across a cut (`Centres`). Then no other fragment decides one, in any tree or partition. It marks those as `relaysOnly`, and they fold like leaves. |
+
+A fold may now share its node with other wires, so a middle node's own group folds too. With 32 writers or more, the readers' fragment becomes the root if that lets all fold.
+
+The earlier figures put the hub on a shard of its own, which the planner never did: it joined a group. It now leaves 32 ports or more if its site has a spare shard.
+With more groups than servers it still shares its thread with some, since `spread` must use every machine.
+
+`benchmarks/hub` compares 8 groups of 50 with 8 of 500, around a hub with its own shard. This is one run on a busy machine.
+
+| Shape | Time for a put | Allocated for a put | Kept, KB |
+|---|---|---|---|
+| `delta` | 0.95 times | 1.03 times | 336, 362 |
+| `sieve` | 0.98 | 1.00 | 223, 231 |
+| `spray` | 0.92 | 0.99 | 45, 45 |
+| `delta` in three levels, on shared shards | 0.89 | 1.06 | 622, 686 |
+| `spray`, likewise | 1.08 | 1.00 | 51, 51 |
+| Those two if only leaves fold | 1.15 and 5.5 | 1.06 and 9.6 | 1,113, 6,150; and 1,390, 11,121 |
+
+Its first version gave 1.48 and 4.8 times the time for the two `spray`s, at equal allocation. All engines share one thread there, so 4,000 readers pushed the hub's data out of the processor's caches.
+It now empties those in each tick for both sizes. That makes the small groups' times two to seven times as long, so allocation is the sharper measure.
+
 ## What remains
 
 1. **Waiting clients cost the hub memory**: a lane and an item each. A window of the oldest lanes would break the order by age, unless the hub waits at its edge.
-2. **Open trees.** Fragments with two neighbours, the root's own ports, filters in front of takes, and ways that part and rejoin, as in Quaymark's `gate`. To fold the first two, a planner must bind folds in its own steps.
+2. **Open trees.** Some fragments with two neighbours, the root's own ports, filters in front of takes, and ways that part and rejoin, as in Quaymark's `gate`. To fold the first two, a planner must bind folds in its own steps.
    With more groups than shards, some share the hub's, and its engine pays for their ports as any home does.
 3. A replicator of over eight ports votes a commit later than before. Under a router, a pool gets its age back only a round trip after each step.
 4. A put's verdict waits for its expressions, and for those of the puts ahead of it in its fold.
@@ -127,7 +157,7 @@ So the protocol explains under 1%, and the cause is open. On the shared machine 
 
 ## The rules as built
 
-A fragment with one neighbour, unless it is the root, offers each tree of ports behind a cut wire as one end. Those above it take that for a port.
+A fragment with one neighbour, or one that [relays only](#trees-that-span-fragments), offers each tree of ports behind a cut wire as one end. Those above it take that for a port.
 A tree stays open if it has a buffer, a port that saves requests, or any channel but these.
 
 | Tree | Is offered as |
@@ -152,5 +182,5 @@ At any other source, an item that its fragment's filters drop on every way is of
 |---|---|
 | One end for each fold, and the route to it | The fold is anywhere below it. Folds of several fragments are not joined. |
 | Each waiting client of a fold, with its items | Behind mergers and routers, since it serves them by age. Idle clients and ports cost it nothing. |
-| Every rule and end of a tree | The tree stays open, its ways part and rejoin, or its fragment has two neighbours or more. Their expressions then run at the fragment that decides. |
+| Every rule and end of a tree | The tree stays open, its ways part and rejoin, or its fragment has two neighbours or more and some step across a cut leaves out the root. Their expressions then run at the fragment that decides. |
 | An item that will be dropped | The filter is on another shard than the item, or behind a `lossy`, a rule or a priority merger. Outside a fold, also if the ways rejoin or the filter outlasts a turn. |

@@ -147,9 +147,12 @@ A source that has just had its step is now watched again without a search. That 
 2. **A ring's long way.** Every spanning tree leaves out a wire of a ring, and a step across that wire is decided by a fragment above both ends. Shortcuts cover one wire. More would need several trees,
    and then the fragments that want an end would no longer lie on one path.
 3. **The look.** A low put flows only if no high put comes during its round, so short gaps in a far high stream go unused.
-4. **Folds**, as follows. This is reasoned, and nothing of it is built.
+4. **Patience lies outside the bound.** A step that it holds back is enabled, and waits longer than six round trips if the wait is in vain. A wait that fitted the bound would help only partners that return
+   within a round trip or two, and the requests of "two buffers" and "two ports" would starve again. With `--patience 0` the bound is exact.
 
 ## A design for folds
+
+[What was built](folds.md) differs from this.
 
 A fold is an end that stands for many. Its parent needs no new code for planning: it gets a smaller sketch, and lanes as now.
 
@@ -211,8 +214,8 @@ that has that request is a new one. These cases add to the bound:
 |---|---|
 | A fault | The failure detector's time. A new leader first waits until each neighbour has answered or is suspected, as far as the 2 s of a failover allow. |
 | A step that is in doubt holds a [whole buffer](buffer-beside-a-cut.md#the-rules-as-built), as full or empty | At the buffer's other end, the time until it is decided. |
-| A disk takes longer to read a buffer's next item than a round trip with a commit | The read's time, for the steps that use that item or rely on it. |
-| *Patience* | Up to the [connector's setting](../docs/promises.md#patience) and a few votes' time, for each wait. |
+| A disk takes longer to read a buffer's next item than a round trip with a commit | The time for which the disk owes it, for the steps that use that item or rely on it. |
+| *Patience* | Up to the [connector's setting](../docs/promises.md#patience) and a few votes' time, once for each step. |
 
 Patience is for a step whose partners never wait together, and is best effort. Once a request has been passed at every end that it lacks, it waits for the rarest of them.
 All its step's ends are then kept from younger steps, for about twice the time that the others usually take. After a wait in vain, the next comes when its age has doubled.

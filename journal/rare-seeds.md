@@ -54,3 +54,35 @@ Timed seeds had lost their disk of up to 100 ms that fails one call in ten. With
 a take waited over 45 ms for the read of its own item. No engine can hide that, since a reader can outrun any read-ahead. So the oracle now excuses only the steps of an item
 whose read has begun, and has outlasted a round trip with a commit. A late start of a read, and every other step, are held to the bound.
 A verdict in that region may wait for such a read too (seeds 101460 and 101646), since refusing the take would be a wrong answer.
+
+That still reset a request's clock, excused the engine's own pause of 100 ms after a failed read, and excused every verdict in the region. Now the clock only stands still, only while the disk owes an answer,
+and only for a request whose step needs that item. A failed read is tried again at once, and then after pauses that double.
+
+## Patience, waited out in turn
+
+Calm seed 644221 was the last failure in the million. Two readers of one router each lacked the same writer, which never came back. Each waited for it in vain in its turn, and both waits kept one enabled step back.
+With n readers that took n times the patience. Timed seeds could not see it, since they turn patience off.
+
+| Rule now | Without it |
+|---|---|
+| After a wait in vain, no request waits for the same partner until that has been back. | Each reader would stop the stream once more. |
+| A request that such a wait has kept back passes all later ones. | Waits for different partners would still add up. |
+
+`sim/seeds patient` holds steps to the bound and one wait.
+
+## Keyed buffers
+
+The oracle took no item for a partner at a full join, and no nearly full join or jobs for a reason. It now knows both. But it wants a step stuck for 2 s, and groups expire sooner, so keyed connectors got timed seeds too.
+Ten of the first 375 failed. 8,000 seeds with faults, where the tests run 60, found the last four rows.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| Patient 220 | A join's output was no reason while any round had room at an input. Far writers whose groups never filled starved a low priority. | The two take turns. A round that meets such a reason falls short, and then goes first. |
+| Patient 244 | A freed place went to the input whose region ran first. | The input that was served longest ago tries first. |
+| Patient 2384 | Steps that need one place always had one under way, so a step that needs two never fitted. | The last places are given out only when no round is under way. |
+| Patient 272, 1408; keyed 1573 | A bad put held the join's input as its partner. That stopped the join, and voided the rounds at its other inputs. With two inputs in one region it voided its own predecessor, for ever. | A refusal holds no input of a join. |
+| Keyed 5473, 6336 | **A wrong answer.** A result had been acknowledged by another shard within its lease. The jobs' shard had it in doubt, ended the lease, and ran the job again. | A lease ends only when the results that were prepared by then are resolved. |
+| Keyed 3856, 4218 | A lease ended inside a step that both took a job and answered it. No one instant then explains the order of the jobs. | It waits for such a round. |
+| Keyed 5632, 7909 | One failed read failed a whole batch of rows, so large batches seldom got through. | A batch halves after a failure. |
+
+Two of the ten were no fault of the engine: a steady load outran a disk with a chunk for each item. So timed keyed seeds keep all in memory.

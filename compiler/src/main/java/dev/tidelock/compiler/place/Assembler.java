@@ -221,8 +221,11 @@ final class Assembler {
         Map<Integer, List<String>> savingPorts = new HashMap<>();
         for (SortedMap<Integer, Draft> region : drafts.values()) {
             List<Fragment> finished = new ArrayList<>();
-            for (Draft draft : Ranking.order(region)) {
-                finished.add(Simplifier.finish(draft, finished.size()));
+            List<Draft> ranked = Ranking.order(region);
+            boolean centred = Centres.isCentre(ranked.getFirst(), ranked);
+            for (Draft draft : ranked) {
+                boolean relaysOnly = centred && !finished.isEmpty() && draft.hasSeveralNeighbours();
+                finished.add(Simplifier.finish(draft, finished.size(), relaysOnly));
                 fragments.computeIfAbsent(draft.shard, _ -> new ArrayList<>()).add(finished.getLast());
             }
             for (String port : Absences.portsIn(finished)) {

@@ -19,7 +19,7 @@ public final class AtomPlaces {
     public AtomPlaces(Connector connector, int[] nodeShards) {
         this.nodeShards = nodeShards;
         for (Channel channel : connector.channels()) {
-            if (isPipe(channel) && writerShard(channel) != readerShard(channel)) {
+            if (isPipe(channel.primitive()) && writerShard(channel) != readerShard(channel)) {
                 possibleUsers.merge(wireAfter(channel), 1, Integer::sum);
                 possibleUsers.merge(wireBefore(channel), 1, Integer::sum);
             }
@@ -30,7 +30,7 @@ public final class AtomPlaces {
         if (channel.primitive() instanceof Primitive.Lossy) {
             return readerShard(channel);
         }
-        if (isPipe(channel)) {
+        if (isPipe(channel.primitive())) {
             // In a tie it stays with its writer, so that a filter is evaluated where the item is.
             boolean sharesMoreBefore = possibleUsers.getOrDefault(wireBefore(channel), 0)
                     > possibleUsers.getOrDefault(wireAfter(channel), 0);
@@ -48,10 +48,10 @@ public final class AtomPlaces {
         return Collections.max(votes.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
-    private static boolean isPipe(Channel channel) {
-        return channel.primitive() instanceof Primitive.Sync
-                || channel.primitive() instanceof Primitive.Filter
-                || channel.primitive() instanceof Primitive.Transformer;
+    static boolean isPipe(Primitive channel) {
+        return channel instanceof Primitive.Sync
+                || channel instanceof Primitive.Filter
+                || channel instanceof Primitive.Transformer;
     }
 
     private Wire wireBefore(Channel pipe) {

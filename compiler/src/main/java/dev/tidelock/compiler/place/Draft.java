@@ -31,6 +31,10 @@ final class Draft {
         ends.add(new End(kind, name, node, false, null));
     }
 
+    boolean hasSeveralNeighbours() {
+        return cuts.stream().anyMatch(cut -> cut.neighbour() != cuts.getFirst().neighbour());
+    }
+
     long count(End.Kind kind) {
         return ends.stream().filter(end -> end.kind() == kind).count();
     }

@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 
 /** Orders the fragments of a region by how well each would do as the root, which decides the steps. */
 final class Ranking {
+    /** With fewer, it matters more that the root is where the writers meet, which saves their steps a trip. */
+    private static final int MANY_WRITERS = 32;
+
     private Ranking() {}
 
     /** The root first, then the others by their distance from it. The fragments are given by shard. */
@@ -33,7 +36,7 @@ final class Ranking {
         return order;
     }
 
-    /** With the writers if they are all in one fragment, and otherwise where most of them meet. */
+    /** With the writers if they are all in one fragment, and otherwise where most of them meet, or all of very many. */
     private static Draft root(Collection<Draft> region) {
         // Only a join's own shard can tell whether it has room for an item, and only the root decides all steps at its
         // ends.
@@ -48,6 +51,15 @@ final class Ranking {
         }
         if (writers.size() == 1) {
             return writers.getFirst();
+        }
+        // With a centre as the root, every other fragment may fold.
+        List<Draft> readers = region.stream()
+                .filter(draft -> draft.ends.stream().anyMatch(end -> end.kind().sink() && end.node() != End.NO_NODE))
+                .toList();
+        if (readers.size() == 1
+                && writers.stream().mapToLong(draft -> draft.count(End.Kind.PUT)).sum() >= MANY_WRITERS
+                && Centres.isCentre(readers.getFirst(), region)) {
+            return readers.getFirst();
         }
         Map<Draft, Long> feeders = region.stream().collect(Collectors.toMap(draft -> draft, Ranking::feeders));
         return Collections.max(

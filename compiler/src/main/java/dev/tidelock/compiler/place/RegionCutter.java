@@ -1,6 +1,10 @@
 package dev.tidelock.compiler.place;
 
+import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.Wiring;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
@@ -32,6 +36,8 @@ final class RegionCutter {
     // Split across sites, a buffer with this many places still passes as many items as a shard can fire.
     private static final int AMPLE_PLACES = 8_192;
 
+    private static final int LARGE_GROUP = 32;
+
     private static final class Edge {
         final int writer;
         final int reader;
@@ -61,6 +67,9 @@ final class RegionCutter {
 
     /** By the node that fills it: the shard to which the reader of a buffer is pinned, if a split would slow it. */
     private final Map<Integer, Integer> bufferReaders = new HashMap<>();
+
+    /** The ports that are not pinned, but lie behind pins. */
+    private final Multiset<Plan.Place> groupedPorts = HashMultiset.create();
 
     private final List<List<Edge>> edges;
     private final Edge[] reachedBy;
@@ -98,11 +107,16 @@ final class RegionCutter {
     /** Each node's shard, or {@link Planner#NOWHERE} in a region without pins. */
     int[] nodeShards() {
         addEdges();
+        List<Integer> unpinnedPorts = wiring.connector.ports().stream()
+                .map(Connector.Port::node)
+                .filter(node -> places[node] == Planner.NOWHERE)
+                .toList();
         for (Map<Integer, List<Integer>> region : pinsByRegionAndShard.values()) {
             if (region.size() > 1) {
                 region.forEach(this::isolate);
             }
         }
+        unpinnedPorts.forEach(node -> groupedPorts.add(new Plan.Place(wiring.region(node), places[node])));
         for (int node = 0; node < wiring.nodeCount(); node++) {
             if (places[node] == Planner.NOWHERE && pinsByRegionAndShard.containsKey(wiring.region(node))) {
                 placePiece(node);
@@ -210,7 +224,15 @@ final class RegionCutter {
         // Writers on one shard share a wire, so a hub costs no more beside its reader, and there it saves a hop.
         int shard =
                 writers.size() > 1 && readers.size() == 1 ? readers.iterator().next() : shards.winner(votes);
-        piece.forEach(vertex -> places[vertex] = shard);
+        int home = votes.size() > 2 ? awayFromPorts(shard, wiring.region(start)) : shard;
+        piece.forEach(vertex -> places[vertex] = home);
+    }
+
+    /** A hub cannot fold the ports of its own shard, so it leaves a large group if the site has a shard to spare. */
+    private int awayFromPorts(int shard, int region) {
+        return groupedPorts.count(new Plan.Place(region, shard)) < LARGE_GROUP
+                ? shard
+                : shards.spareBeside(shard, Objects.requireNonNull(pinsByRegionAndShard.get(region)).keySet()).orElse(shard);
     }
 
     /**

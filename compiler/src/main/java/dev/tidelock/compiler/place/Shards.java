@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -60,6 +61,14 @@ final class Shards {
                 votes.keySet(),
                 Comparator.<Integer>comparingLong(shard -> -votes.getOrDefault(shard, 0L))
                         .thenComparing(this::slot, AS_MEETING_PLACE));
+    }
+
+    /** The least loaded shard of the same kind and site that is none of those. */
+    Optional<Integer> spareBeside(int shard, Set<Integer> used) {
+        return matching(slot(shard).site(), isSiteDurable(shard)).stream()
+                .map(ShardSlot::id)
+                .filter(id -> !used.contains(id))
+                .findFirst();
     }
 
     private ShardSlot slot(int shard) {

@@ -36,13 +36,13 @@ final class Simplifier {
         draft.cuts.forEach(cut -> count(cut.node(), !cut.outgoing()));
     }
 
-    static Fragment finish(Draft draft, int rank) {
+    static Fragment finish(Draft draft, int rank, boolean relaysOnly) {
         Simplifier simplifier = new Simplifier(draft);
         List<Atom> atoms = new ArrayList<>(draft.atoms);
         atoms.removeIf(simplifier::eraseSync);
         int[] sinks = simplifier.sinksByNode();
         atoms.removeIf(atom -> simplifier.foldLossy(atom, sinks));
-        return simplifier.renumber(atoms, rank);
+        return simplifier.renumber(atoms, rank, relaysOnly);
     }
 
     private void count(int node, boolean writes) {
@@ -83,7 +83,7 @@ final class Simplifier {
         return true;
     }
 
-    private Fragment renumber(List<Atom> atoms, int rank) {
+    private Fragment renumber(List<Atom> atoms, int rank, boolean relaysOnly) {
         String[] bestNames = bestNames();
         int[] numbers = new int[draft.nodes.size()];
         Arrays.fill(numbers, NONE);
@@ -112,7 +112,7 @@ final class Simplifier {
         List<Cut> newCuts = draft.cuts.stream()
                 .map(cut -> new Cut(cut.wire(), number.apply(cut.node()), cut.outgoing(), cut.neighbour()))
                 .toList();
-        return new Fragment(draft.region, draft.shard, rank, List.copyOf(names), newAtoms, newEnds, newCuts);
+        return new Fragment(draft.region, draft.shard, rank, List.copyOf(names), newAtoms, newEnds, newCuts, relaysOnly);
     }
 
     /** A merged node is named after the first of its members that belongs to the main component, if one does. */

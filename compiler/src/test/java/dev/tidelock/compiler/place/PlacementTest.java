@@ -16,12 +16,15 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.Plans;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.PlacementRule;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
     @Test
@@ -55,6 +58,36 @@ class PlacementTest {
         assertThat(wires(plan)).isEqualTo(40);
         assertThat(holding(plan, End.Kind.PUT, "hop[0]").rank()).isZero();
         assertThat(holding(plan, End.Kind.TAKE, "tap[4]").rank()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"delta, TAKE, out", "spray, PUT, in"})
+    void theHubOfLargeGroupsGetsASpareShardToItself(String name, End.Kind kind, String port) {
+        Plan plan = plan(example("wide/" + name, Map.of("g", "4", "n", "50")), spread("group[*]"));
+
+        assertThat(holding(plan, kind, port).ends()).hasSize(1);
+        assertThat(holding(plan, kind, port).rank()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        sync(m, n)                         | true
+        transformer<"value + 1">(m, n)     | true
+        filter<"value > 0">(m, n)          | false
+        xrouter(m, n, nowhere)             | false
+        xrouter(m, n, k) fifo1(k, nowhere) | false
+        sync(m, n) asyncdrain(m, n)        | false
+        """)
+    void aMiddleFragmentRelaysOnlyIfNoItemCanEndThere(String middle, boolean relaysOnly) {
+        Plan plan = plan(
+                compile("t(far, near, out) { sync(far, m) %s sync(n, out) sync(near, out) }".formatted(middle)),
+                at("far", "a"),
+                at("near", "c"),
+                at("out", "c"),
+                at("*", "b"));
+
+        assertThat(holding(plan, End.Kind.TAKE, "out").rank()).isZero();
+        assertThat(fragments(plan).stream().anyMatch(Fragment::relaysOnly)).isEqualTo(relaysOnly);
     }
 
     @Test

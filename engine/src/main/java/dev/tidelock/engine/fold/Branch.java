@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * All that lies behind one cut wire of a fragment, if that is a tree with only ports at its leaves. Items either merge towards the
- * wire, through filters and transformers, or spread from it, through replicators and routers.
+ * wire, through filters and transformers, or spread from it, through replicators and routers. Other wires that merge into the wire's
+ * node, or branch off there, are no part of it.
  *
  * @param nodes the wire's node first, and each other after the one through which it reaches the wire
  */
@@ -24,7 +25,8 @@ record Branch(Cut cut, List<Node> nodes) {
         final List<Integer> ends = new ArrayList<>(1);
         final List<Fragment.Atom> readers = new ArrayList<>(1);
         final List<Fragment.Atom> writers = new ArrayList<>(1);
-        int cuts;
+        int outgoingCuts;
+        int incomingCuts;
 
         Node(int index) {
             this.index = index;
@@ -44,7 +46,13 @@ record Branch(Cut cut, List<Node> nodes) {
             atom.inputs().forEach(node -> nodes.get(node).readers.add(atom));
             atom.outputs().forEach(node -> nodes.get(node).writers.add(atom));
         }
-        fragment.cuts().forEach(cut -> nodes.get(cut.node()).cuts++);
+        for (Cut cut : fragment.cuts()) {
+            if (cut.outgoing()) {
+                nodes.get(cut.node()).outgoingCuts++;
+            } else {
+                nodes.get(cut.node()).incomingCuts++;
+            }
+        }
         return fragment.cuts().stream()
                 .flatMap(cut -> behind(cut, nodes).stream())
                 .filter(branch -> branch.ends().stream()
@@ -73,7 +81,9 @@ record Branch(Cut cut, List<Node> nodes) {
             Node node = found.get(place);
             List<Fragment.Atom> nearer = merges ? node.readers : node.writers;
             List<Fragment.Atom> further = merges ? node.writers : node.readers;
-            if (nearer.size() + node.cuts != 1 || (further.isEmpty() && node.ends.isEmpty())) {
+            int nearerCuts = merges ? node.outgoingCuts : node.incomingCuts;
+            int furtherCuts = merges ? node.incomingCuts : node.outgoingCuts;
+            if (nearer.size() + nearerCuts != 1 || (furtherCuts > 0 && place > 0) || (further.isEmpty() && node.ends.isEmpty())) {
                 return Optional.empty();
             }
             for (Fragment.Atom atom : further) {

@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Replaces each {@link Branch} in what a fragment offers by a {@link Fold}. Every leader does so as it builds a region, and nothing
- * of it is stored. Only a fragment that is a leaf of every tree folds, since any other may have to plan steps through its wires.
+ * of it is stored. A fragment cannot plan steps through its own folds, so it folds only if it is a leaf of every tree, or {@linkplain Fragment#relaysOnly relays only}.
  */
 public final class Folding {
     private Folding() {}
@@ -29,7 +29,7 @@ public final class Folding {
     /** To be called when the region has its ends, and before rounds are recovered. */
     public static void apply(Region region) {
         Fragment fragment = region.own.fragment;
-        if (!isAlwaysLeaf(fragment)) {
+        if (!isAlwaysLeaf(fragment) && !fragment.relaysOnly()) {
             return;
         }
         List<Branch> branches = Branch.in(fragment, end -> mayHide(region, end)).stream()

@@ -1,20 +1,26 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.primitives.Doubles;
 import com.sun.management.ThreadMXBean;
 import dev.tidelock.model.Value;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Groups of ports on shards of their own, around a hub with one port. {@code Hub SHAPE GROUPS SIZE...} prints what the hub spends. */
+/** Groups of ports on shards of their own, around a hub with one port. {@code benchmarks/hub} prints what the hub spends. */
 final class Hub {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private static final double MOST_GROWTH = 1.5;
+    private static final int RUNS = 4;
+    private static final int CACHE_BYTES = 32 << 20;
 
     enum Shape {
         DELTA("{ sync(p[i][j], group[i]) | j : <1..SIZE> } sync(group[i], hub)", 512, 50),
@@ -22,7 +28,9 @@ final class Hub {
                 "{ filter<\"value.tonnes <= 30 && value.pad.size() > 8\">(p[i][j], group[i]) | j : <1..SIZE> } sync(group[i], hub)",
                 2048,
                 50),
-        SPRAY("sync(hub, group[i]) { sync(group[i], p[i][j]) | j : <1..SIZE> }", 128, 1);
+        SPRAY("sync(hub, group[i]) { sync(group[i], p[i][j]) | j : <1..SIZE> }", 128, 1),
+        DEEP_DELTA(DELTA.group.replace("hub", "mid[i % 2 + 1]"), 512, 50),
+        DEEP_SPRAY(SPRAY.group.replace("hub", "mid[i % 2 + 1]"), 128, 1);
 
         final String group;
         final int itemBytes;
@@ -32,6 +40,15 @@ final class Hub {
             this.group = group;
             this.itemBytes = itemBytes;
             this.putsInATick = putsInATick;
+        }
+
+        boolean spreads() {
+            return this == SPRAY || this == DEEP_SPRAY;
+        }
+
+        /** Then each shard has two groups, which reach the hub through different middle nodes. Those share shards with groups. */
+        boolean isDeep() {
+            return this == DEEP_DELTA || this == DEEP_SPRAY;
         }
     }
 
@@ -50,8 +67,13 @@ final class Hub {
 
     Hub(Shape shape, int groups, int size) {
         Map<String, Integer> shards = new TreeMap<>(Map.of("hub", 0));
-        IntStream.rangeClosed(1, groups).forEach(group -> shards.put("group[" + group + "]", group));
-        String definition = "(hub, p[1..%d][1..SIZE]) { { %s | i : <1..%d> } }".formatted(groups, shape.group, groups);
+        IntStream.rangeClosed(1, groups).forEach(group -> shards.put("group[" + group + "]", shape.isDeep() ? (group + 1) / 2 : group));
+        String middle = "";
+        if (shape.isDeep()) {
+            shards.putAll(Map.of("mid[1]", 1, "mid[2]", 2));
+            middle = "{ sync(%s) | k : <1..2> }".formatted(shape.spreads() ? "hub, mid[k]" : "mid[k], hub");
+        }
+        String definition = "(hub, p[1..%d][1..SIZE]) { { %s | i : <1..%d> } %s }".formatted(groups, shape.group, groups, middle);
         this.shape = shape;
         this.cluster = new Lockstep(Scenario.compile(definition.replace("SIZE", "" + size)), shards);
         this.items = IntStream.of(9, 35, 40, 45, 50)
@@ -72,30 +94,52 @@ final class Hub {
         };
     }
 
+    /** Takes the number of groups and their size. It exits with 1 if ten times that size costs any hub too much more. */
     public static void main(String[] arguments) {
-        Shape shape = Shape.valueOf(arguments[0].toUpperCase(Locale.ROOT));
-        for (int place = 2; place < arguments.length; place++) {
-            Hub hub = new Hub(shape, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[place]));
-            int ticks = shape == Shape.SPRAY ? 150 : 600;
-            var _ = hub.run(ticks);
-            Cost cost = hub.run(ticks);
-            System.out.printf(
-                    "%s %s x %s: %s, %d puts, %d steps, %d negotiated, %d KB kept%n",
-                    shape,
-                    arguments[1],
-                    arguments[place],
-                    cost,
-                    2 * ticks * shape.putsInATick,
-                    hub.cluster.count("steps"),
-                    hub.cluster.count("negotiated_steps"),
-                    hub.deposeAndWeigh() / 1000);
+        int groups = Integer.parseInt(arguments[0]);
+        int size = Integer.parseInt(arguments[1]);
+        double worst = 0;
+        System.out.printf("The hub of %d groups of %d, and of %d:%n", groups, size, 10 * size);
+        for (Shape shape : Shape.values()) {
+            List<Hub> hubs = List.of(new Hub(shape, groups, size), new Hub(shape, groups, 10 * size));
+            hubs.forEach(Hub::keepCachesCold);
+            long[] nanos = {Long.MAX_VALUE, Long.MAX_VALUE};
+            long[] allocated = new long[2];
+            for (int run = 0; run < 2 * RUNS; run++) {
+                Cost cost = hubs.get(run % 2).run(shape.spreads() ? 100 : 200);
+                nanos[run % 2] = Math.min(nanos[run % 2], cost.cpuNanos);
+                allocated[run % 2] = cost.allocatedBytes;
+            }
+            long[] kept = hubs.stream().mapToLong(hub -> hub.deposeAndWeigh() / 1000).toArray();
+            System.out.printf("%-10s", shape);
+            worst = Doubles.max(worst, print(nanos, "ns a put"), print(allocated, "bytes a put"), print(kept, "KB kept"));
+            System.out.println();
         }
+        System.out.printf("The largest ratio is %.2f, and may be %.1f.%n", worst, MOST_GROWTH);
+        System.exit(worst <= MOST_GROWTH ? 0 : 1);
+    }
+
+    /** Large groups on the same thread push the hub's data out of the processor's caches, so the same is done beside small ones. */
+    private void keepCachesCold() {
+        byte[] filler = new byte[CACHE_BYTES];
+        cluster.host(Collections.max(cluster.shards())).meter = work -> {
+            work.run();
+            if (filler[0] != (byte) cluster.millis()) {
+                Arrays.fill(filler, (byte) cluster.millis());
+            }
+        };
+    }
+
+    private static double print(long[] pair, String unit) {
+        double ratio = (double) pair[1] / pair[0];
+        System.out.printf(" | %d, %d %s (%.2f)", pair[0], pair[1], unit, ratio);
+        return ratio;
     }
 
     /** Random writers put at a steady rate, and every reader always waits. */
     Cost run(int ticks) {
-        List<Service> writers = shape == Shape.SPRAY ? atHub : members;
-        List<Service> readers = shape == Shape.SPRAY ? members : atHub;
+        List<Service> writers = shape.spreads() ? atHub : members;
+        List<Service> readers = shape.spreads() ? members : atHub;
         allocatedBytes = 0;
         cpuNanos = 0;
         cluster.host(0).receivedBytes = 0;
