@@ -12,8 +12,16 @@ import java.util.List;
  * @param relaysOnly whether it has several neighbours and yet decides no step across a cut, since rank 0 takes part in them all
  */
 public record Fragment(
-        int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean relaysOnly) {
-    public Fragment(int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
+        int region,
+        int shard,
+        int rank,
+        List<String> nodes,
+        List<Atom> atoms,
+        List<End> ends,
+        List<Cut> cuts,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean relaysOnly) {
+    public Fragment(
+            int region, int shard, int rank, List<String> nodes, List<Atom> atoms, List<End> ends, List<Cut> cuts) {
         this(region, shard, rank, nodes, atoms, ends, cuts, false);
     }
 

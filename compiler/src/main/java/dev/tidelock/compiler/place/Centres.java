@@ -39,13 +39,15 @@ final class Centres {
     private Centres() {}
 
     static boolean isCentre(Draft centre, Collection<Draft> region) {
-        List<Draft> others = region.stream().filter(draft -> !draft.equals(centre)).toList();
+        List<Draft> others =
+                region.stream().filter(draft -> !draft.equals(centre)).toList();
         if (!others.stream().allMatch(Centres::onlyCarriesItems)) {
             return false;
         }
         Centres ways = new Centres();
         others.forEach(draft -> ways.add(draft, centre.shard));
-        List<Vertex> crossed = ways.reach(ways.sources).filter(Wire.class::isInstance).toList();
+        List<Vertex> crossed =
+                ways.reach(ways.sources).filter(Wire.class::isInstance).toList();
         return ways.reach(crossed).noneMatch(ways::mayEndAt);
     }
 

@@ -57,7 +57,10 @@ final class Ranking {
                 .filter(draft -> draft.ends.stream().anyMatch(end -> end.kind().sink() && end.node() != End.NO_NODE))
                 .toList();
         if (readers.size() == 1
-                && writers.stream().mapToLong(draft -> draft.count(End.Kind.PUT)).sum() >= MANY_WRITERS
+                && writers.stream()
+                                .mapToLong(draft -> draft.count(End.Kind.PUT))
+                                .sum()
+                        >= MANY_WRITERS
                 && Centres.isCentre(readers.getFirst(), region)) {
             return readers.getFirst();
         }

@@ -1,9 +1,9 @@
 package dev.tidelock.compiler.place;
 
-import dev.tidelock.compiler.Plan;
-import dev.tidelock.compiler.Wiring;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tidelock.compiler.Plan;
+import dev.tidelock.compiler.Wiring;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Primitive;
@@ -232,7 +232,11 @@ final class RegionCutter {
     private int awayFromPorts(int shard, int region) {
         return groupedPorts.count(new Plan.Place(region, shard)) < LARGE_GROUP
                 ? shard
-                : shards.spareBeside(shard, Objects.requireNonNull(pinsByRegionAndShard.get(region)).keySet()).orElse(shard);
+                : shards.spareBeside(
+                                shard,
+                                Objects.requireNonNull(pinsByRegionAndShard.get(region))
+                                        .keySet())
+                        .orElse(shard);
     }
 
     /**

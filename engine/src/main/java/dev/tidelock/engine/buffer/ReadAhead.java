@@ -56,7 +56,8 @@ final class ReadAhead extends Occupant.Paged {
         this.part = end.region.part;
         this.items = end.store.items();
         this.review = review;
-        this.retry = new Chore(work -> part.context.timers.afterMillis(retryMillis).accept(work), review::schedule);
+        this.retry =
+                new Chore(work -> part.context.timers.afterMillis(retryMillis).accept(work), review::schedule);
         this.readyTicket = part.context.ticket();
         this.seenStart = items.start();
     }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's fragment of a synchronous region, as its ends and its protocols see it. Whoever assembles it passes on
@@ -120,7 +119,10 @@ public abstract class Region {
 
     /** Has those of these regions of its part that are due run in this order. */
     protected void reorder(Stream<Region> regions) {
-        part.firing.reorder(regions.distinct().map(region -> region.run).filter(Chore::isQueued).toList());
+        part.firing.reorder(regions.distinct()
+                .map(region -> region.run)
+                .filter(Chore::isQueued)
+                .toList());
     }
 
     /** To be asked once the turn has fired. */

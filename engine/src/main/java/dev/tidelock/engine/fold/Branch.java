@@ -83,7 +83,9 @@ record Branch(Cut cut, List<Node> nodes) {
             List<Fragment.Atom> further = merges ? node.writers : node.readers;
             int nearerCuts = merges ? node.outgoingCuts : node.incomingCuts;
             int furtherCuts = merges ? node.incomingCuts : node.outgoingCuts;
-            if (nearer.size() + nearerCuts != 1 || (furtherCuts > 0 && place > 0) || (further.isEmpty() && node.ends.isEmpty())) {
+            if (nearer.size() + nearerCuts != 1
+                    || (furtherCuts > 0 && place > 0)
+                    || (further.isEmpty() && node.ends.isEmpty())) {
                 return Optional.empty();
             }
             for (Fragment.Atom atom : further) {

@@ -136,7 +136,8 @@ final class Planner {
         for (int partner = 0; partner < step.partners(); partner++) {
             int end = step.partner(partner);
             if (view.end(end) instanceof OwnEnd own && own.isJoinInput()) {
-                // It is ready now, while the bad item waits. A hold would stop the join, and void the rounds at its inputs.
+                // It is ready now, while the bad item waits. A hold would stop the join, and void the rounds at its
+                // inputs.
                 continue;
             }
             boolean farLossy =

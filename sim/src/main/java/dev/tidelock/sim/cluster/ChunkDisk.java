@@ -1,12 +1,12 @@
 package dev.tidelock.sim.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.model.Value;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,8 @@ final class ChunkDisk {
     /** How long the disk has kept a leader waiting for that item. It is 0 unless the disk owes an answer now. */
     long readingNanos(Items items, long index) {
         long nowNanos = world.clock.nanos();
-        return ChunkFiles.describe(items, index) instanceof Effect.AppendChunk sealed && reading.contains(sealed.chunk())
+        return ChunkFiles.describe(items, index) instanceof Effect.AppendChunk sealed
+                        && reading.contains(sealed.chunk())
                 ? nowNanos - readsBegunNanos.getOrDefault(sealed.chunk(), nowNanos)
                 : 0;
     }

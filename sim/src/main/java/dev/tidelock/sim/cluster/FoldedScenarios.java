@@ -51,7 +51,9 @@ final class FoldedScenarios {
     static Scenario drawDeep(SplittableRandom random) {
         while (true) {
             Scenario scenario = new FoldedScenarios(random).buildDeep();
-            if (scenario.plan().parts().stream().flatMap(part -> part.fragments().stream()).anyMatch(Fragment::relaysOnly)) {
+            if (scenario.plan().parts().stream()
+                    .flatMap(part -> part.fragments().stream())
+                    .anyMatch(Fragment::relaysOnly)) {
                 return scenario;
             }
         }

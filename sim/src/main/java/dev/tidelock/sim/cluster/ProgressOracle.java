@@ -3,13 +3,10 @@ package dev.tidelock.sim.cluster;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
-import dev.tidelock.automaton.search.Automaton;
-import dev.tidelock.automaton.search.Ends;
-import dev.tidelock.automaton.search.Step;
-import dev.tidelock.automaton.search.Automaton;
 import com.google.common.primitives.Longs;
-import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.automaton.search.Automaton;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -221,9 +218,12 @@ final class ProgressOracle {
             String key = new Keys(((Primitive.Join) join.definition).key()).of(item);
             int input = join.outer.indexOf(ends.get(index));
             long lacking = join.rows().stream()
-                    .filter(group -> group.timeNanos >= 0 && group.key.equals(key) && !Longs.contains(group.marks(), input))
+                    .filter(group ->
+                            group.timeNanos >= 0 && group.key.equals(key) && !Longs.contains(group.marks(), input))
                     .count();
-            return lacking > ends.get(index).items().size() ? AMPLE : (int) Math.max(0, join.buffer.capacity() - join.held());
+            return lacking > ends.get(index).items().size()
+                    ? AMPLE
+                    : (int) Math.max(0, join.buffer.capacity() - join.held());
         }
 
         @Override

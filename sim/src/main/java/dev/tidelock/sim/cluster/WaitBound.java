@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
-import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.engine.end.VoteTiming;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
@@ -205,8 +204,10 @@ final class WaitBound {
                     name(request),
                     VERDICT_BOUNDS,
                     limit());
-            if (step(request.end(), others, state::certain, step -> isInTime(step, others)).isEmpty()
-                    || used.stream().anyMatch(head -> head.end() == request.end() || sharesStep(request, head, others))) {
+            if (step(request.end(), others, state::certain, step -> isInTime(step, others))
+                            .isEmpty()
+                    || used.stream()
+                            .anyMatch(head -> head.end() == request.end() || sharesStep(request, head, others))) {
                 enabled.remove(request);
                 return;
             }
@@ -217,10 +218,12 @@ final class WaitBound {
         /** Whether it has no step without a stalled item, and that item may be its partner, or is all that may rule its step out. */
         private boolean awaitsDisk(Head request, List<Head> among) {
             IntPredicate isStalled = end -> state.readingNanos(end) > roundTrips.nanos();
-            List<Head> loaded = among.stream().filter(head -> !isStalled.test(head.end())).toList();
+            List<Head> loaded =
+                    among.stream().filter(head -> !isStalled.test(head.end())).toList();
             IntPredicate certain = isStalled.negate().and(state::certain);
             return loaded.size() < among.size()
-                    && step(request.end(), loaded, certain, step -> isInTime(step, loaded)).isEmpty()
+                    && step(request.end(), loaded, certain, step -> isInTime(step, loaded))
+                            .isEmpty()
                     && prospects
                             .given(new Among(state, loaded, state::certain), isStalled, Patience.ENDLESS)
                             .step(request.end(), _ -> true)

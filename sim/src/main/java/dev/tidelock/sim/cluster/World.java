@@ -42,7 +42,8 @@ final class World {
         this.random = random;
         this.network = new Network(clock, pace, random.split(), shards);
         // A steady load outruns a disk that has a chunk for each item, and a keyed buffer is then behind for good.
-        boolean keyed = scenario.connector().channels().stream().anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed);
+        boolean keyed = scenario.connector().channels().stream()
+                .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed);
         this.disk = new ChunkDisk(this, random.split(), !(keyed && pace.steady()));
         this.operator = new Operator(this, scenario, random.split());
         operator.deploy();

@@ -67,13 +67,15 @@ final class Hub {
 
     Hub(Shape shape, int groups, int size) {
         Map<String, Integer> shards = new TreeMap<>(Map.of("hub", 0));
-        IntStream.rangeClosed(1, groups).forEach(group -> shards.put("group[" + group + "]", shape.isDeep() ? (group + 1) / 2 : group));
+        IntStream.rangeClosed(1, groups)
+                .forEach(group -> shards.put("group[" + group + "]", shape.isDeep() ? (group + 1) / 2 : group));
         String middle = "";
         if (shape.isDeep()) {
             shards.putAll(Map.of("mid[1]", 1, "mid[2]", 2));
             middle = "{ sync(%s) | k : <1..2> }".formatted(shape.spreads() ? "hub, mid[k]" : "mid[k], hub");
         }
-        String definition = "(hub, p[1..%d][1..SIZE]) { { %s | i : <1..%d> } %s }".formatted(groups, shape.group, groups, middle);
+        String definition =
+                "(hub, p[1..%d][1..SIZE]) { { %s | i : <1..%d> } %s }".formatted(groups, shape.group, groups, middle);
         this.shape = shape;
         this.cluster = new Lockstep(Scenario.compile(definition.replace("SIZE", "" + size)), shards);
         this.items = IntStream.of(9, 35, 40, 45, 50)
@@ -110,9 +112,11 @@ final class Hub {
                 nanos[run % 2] = Math.min(nanos[run % 2], cost.cpuNanos);
                 allocated[run % 2] = cost.allocatedBytes;
             }
-            long[] kept = hubs.stream().mapToLong(hub -> hub.deposeAndWeigh() / 1000).toArray();
+            long[] kept =
+                    hubs.stream().mapToLong(hub -> hub.deposeAndWeigh() / 1000).toArray();
             System.out.printf("%-10s", shape);
-            worst = Doubles.max(worst, print(nanos, "ns a put"), print(allocated, "bytes a put"), print(kept, "KB kept"));
+            worst = Doubles.max(
+                    worst, print(nanos, "ns a put"), print(allocated, "bytes a put"), print(kept, "KB kept"));
             System.out.println();
         }
         System.out.printf("The largest ratio is %.2f, and may be %.1f.%n", worst, MOST_GROWTH);

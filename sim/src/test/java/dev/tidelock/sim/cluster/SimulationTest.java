@@ -47,7 +47,8 @@ class SimulationTest {
 
     @Test
     void soDoThoseAtKeyedBuffersAndPatienceAddsOneWait() {
-        assertThat(Seeds.run(Simulation::runPatient, FIRST, SEEDS / 200).failures()).isEmpty();
+        assertThat(Seeds.run(Simulation::runPatient, FIRST, SEEDS / 200).failures())
+                .isEmpty();
     }
 
     /** A low input starved behind a join with busy inputs, an input behind the others, and all behind bad puts. */
@@ -76,8 +77,8 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                9869, 18550, 27793, 98947, 105204, 200614, 234099, 265760, 355117, 371534, 485959, 522639, 644221, 689453,
-                954627, 995019
+                9869, 18550, 27793, 98947, 105204, 200614, 234099, 265760, 355117, 371534, 485959, 522639, 644221,
+                689453, 954627, 995019
             })
     void soDoTheRareOnes(long seed) {
         assertThat(Seeds.run(Simulation::runCalm, seed, 1).failures()).isEmpty();
