@@ -385,7 +385,9 @@ final class Planner {
     }
 
     private double toll(Machine machine) {
-        return (machine.strain() > URGENT * attainable ? Tolerance.NARROW : tolerance).toll();
+        // However much a single part must put on some other machine, one that is over its capacity falls behind.
+        double urgent = Math.min(URGENT * attainable, Math.max(1, URGENT * level));
+        return (machine.strain() > urgent ? Tolerance.NARROW : tolerance).toll();
     }
 
     private double limit(Tolerance allowed) {

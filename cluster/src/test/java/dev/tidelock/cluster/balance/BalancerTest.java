@@ -90,6 +90,19 @@ class BalancerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aLargePartLeavesASlowedMachineAlthoughAllOthersAreBusy(long seed) {
+        World world = new World(seed, 80, 600_000);
+        world.run(90);
+        String dispatch = world.hottest("dispatch");
+        String slowed = world.shard(shardOf(world, dispatch)).preferred();
+        world.speeds.put(slowed, 0.5);
+        world.run(20);
+
+        assertThat(world.shard(shardOf(world, dispatch)).preferred()).isNotEqualTo(slowed);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void sixNewServersDoMostOfTheWork(long seed) {
         World world = new World(seed, 3, 60_000);

@@ -193,7 +193,11 @@ final class World {
     }
 
     String hottest() {
-        return Collections.max(shares.entrySet(), Map.Entry.comparingByValue()).getKey();
+        return hottest("");
+    }
+
+    String hottest(String kind) {
+        return shares.entrySet().stream().filter(share -> share.getKey().startsWith(kind)).max(Map.Entry.comparingByValue()).orElseThrow().getKey();
     }
 
     String busiest() {
