@@ -86,6 +86,18 @@ In the misses, one load machine's puts were late; at 480,000 it was the hottest 
 at once: as it is, with three times the credit on the buffer's turnover, and with 16,384 places. All three barely kept up, and the first did best (one-second p99s of 62 to 77 at the end, against 150 to 610, and 3,100 with an
 old backlog). The limit is the coordinator's machine.
 
+### A large part on a slowed machine
+
+At 600,000 the hottest `dispatch` stayed for 90 s on a machine that had lost half a core to its host, and fell 3.7 s behind. Taking all work off a machine is worth a quarter of that work, since the stress is a fourth power.
+The higher toll is 0.4 of the part, so a part that is over five eighths of its machine's work could never pay it. The lower toll began only above the hottest `manifest`'s machine, which is reckoned at 120%.
+
+| Rule | The part has left after 20 s, in simulation |
+|---|---|
+| Before | 1 seed of 8 |
+| A machine over its capacity pays the lower toll (kept) | 29 of 30 |
+
+**Wrong guess:** that the target's small parts had to count as about to leave. The toll alone was enough.
+
 Known and left: a slowed machine's lead is lent and its part then moved 2 s later, which pauses it twice.
 
 ## The rules as built

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.shard;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Channels;
@@ -62,6 +63,8 @@ final class RevisionReports {
             var _ = calls.background(() -> {
                 try {
                     report(catalog, copy, data, stopped);
+                } catch (ClusterException stillOpening) {
+                    // The next review reads its log again.
                 } finally {
                     beingRead.remove(shard);
                 }

@@ -197,7 +197,11 @@ final class World {
     }
 
     String hottest(String kind) {
-        return shares.entrySet().stream().filter(share -> share.getKey().startsWith(kind)).max(Map.Entry.comparingByValue()).orElseThrow().getKey();
+        return shares.entrySet().stream()
+                .filter(share -> share.getKey().startsWith(kind))
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
     }
 
     String busiest() {
