@@ -11,6 +11,9 @@ import java.util.OptionalLong;
 
 /** All that a {@link Kind} can read and change: its buffer's queues, rows and clock. */
 final class Table {
+    /** The multiplier of Fibonacci hashing. */
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
     final KeyedStore store;
     final LivePart part;
 
@@ -70,9 +73,12 @@ final class Table {
         return part.context.firing.isSliceOver();
     }
 
-    /** A number that nothing else in the cluster has had, even before a restore. */
+    /**
+     * A number that no other ticket has. Step ids come again after a cluster has gone back to a backup or an old copy, while
+     * workers still hold their tickets, so the time of day is scattered over it.
+     */
     long newSerial() {
-        return part.context.journal.newStepId(false);
+        return (part.context.journal.newStepId(false) + part.context.epochMillis() * GOLDEN_RATIO) & Long.MAX_VALUE;
     }
 
     /** See {@link Effect.Row}. */

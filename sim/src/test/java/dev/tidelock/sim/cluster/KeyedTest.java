@@ -254,6 +254,26 @@ class KeyedTest {
         assertThat(in.hears()).containsExactly("5 completed");
     }
 
+    @Test
+    void aTicketOfAnEarlierHistoryFinishesNoJob() {
+        Lockstep earlier = new Lockstep(JOBS.formatted("", 4), "");
+        Service oldWork = earlier.open("work");
+        put(earlier.open("in"), "1");
+        oldWork.take();
+        earlier.run(20);
+
+        Lockstep later = new Lockstep(JOBS.formatted("", 4), "");
+        Service out = later.open("out");
+        later.run(100);
+        Service work = later.open("work");
+        put(later.open("in"), "2");
+        work.take();
+        later.run(20);
+        put(later.open("result"), ticket(oldWork, 0) + "'value':1}", ticket(work, 0) + "'value':2}");
+        later.run(20);
+        assertThat(drain(out)).containsExactly("{'job':2,'value':2}");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", JOBS_CUT})
     void leasesRunOutAndAreExtendedAndRetriesWait(String placement) {
