@@ -4,7 +4,7 @@ import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
 
 /**
- * Answers a single put or take that lacks its name's generation. It changes nothing: a repeat gets its kept outcome, and
+ * Answers a put or take over HTTP that lacks its name's generation. It changes nothing: a repeat gets its kept outcome, and
  * anything else ends the session.
  */
 record StaleRequest(PortSession session, ClientLane lane) {

@@ -1,5 +1,6 @@
 package dev.tidelock.server.http;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -20,10 +21,15 @@ import java.util.Map;
 
 /** The fields of a request to a port. The value is cut out of the body as it stands, and is never decoded. */
 final class PortBody {
-    /** A body is one level deeper than the value in it. */
-    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH + 1);
+    /** Operations in one request. */
+    static final int MOST_OPERATIONS = 1_000;
+
+    /** A body is up to two levels deeper than the values in it. */
+    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH + 2);
 
     private final Map<String, Object> fields = new HashMap<>();
+
+    private record Values(List<ByteString> list) {}
 
     /** Reads a body that may have only the named fields. */
     PortBody(ByteString body, List<String> allowed) {
@@ -66,6 +72,23 @@ final class PortBody {
         return (ByteString) required(name);
     }
 
+    List<ByteString> values() {
+        return ((Values) required("values")).list();
+    }
+
+    /** How many operations a batch has, or 0 if this is none. */
+    int batchSize() {
+        if (!has("values") && !has("count")) {
+            return 0;
+        }
+        long size = has("values") ? values().size() : number("count");
+        if (size == 0) {
+            throw bad("a batch needs at least one operation");
+        }
+        requireWithinLimit(size);
+        return (int) size;
+    }
+
     long number(String name) {
         return (Long) required(name);
     }
@@ -89,6 +112,7 @@ final class PortBody {
     private static Object read(JsonParser parser, String name, byte[] body) throws IOException {
         return switch (name) {
             case "value" -> rawValue(parser, body);
+            case "values" -> rawValues(parser, body);
             case "valueBase64" ->
                 UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
             case "port", "client" -> name(parser, name, body);
@@ -96,6 +120,24 @@ final class PortBody {
             case "peek" -> requireBoolean(parser, name);
             default -> wholeNumber(parser, name);
         };
+    }
+
+    private static Values rawValues(JsonParser parser, byte[] body) throws IOException {
+        if (parser.currentToken() != JsonToken.START_ARRAY) {
+            throw bad("the field 'values' must be an array");
+        }
+        List<ByteString> values = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            values.add(rawValue(parser, body));
+            requireWithinLimit(values.size());
+        }
+        return new Values(values);
+    }
+
+    private static void requireWithinLimit(long operations) {
+        if (operations > MOST_OPERATIONS) {
+            throw Failure.TOO_LARGE.because("a batch may have " + MOST_OPERATIONS + " operations; send several");
+        }
     }
 
     private static ByteString rawValue(JsonParser parser, byte[] body) throws IOException {

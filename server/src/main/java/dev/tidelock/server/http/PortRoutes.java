@@ -37,11 +37,14 @@ final class PortRoutes {
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final long KEPT_PER_PAGE = 20;
 
+    /** What an operation of a batch holds beside its value, until its outcome is written. */
+    private static final int OPERATION_BYTES = 256;
+
     private static final SecureRandom GENERATIONS = new SecureRandom();
 
     private static final Map<String, Method> METHODS = Map.of(
-            "put", new Method(Call::put, "seq", "done", "value", "valueBase64"),
-            "take", new Method(Call::take, "seq", "done"),
+            "put", new Method(Call::put, "seq", "done", "value", "valueBase64", "values"),
+            "take", new Method(Call::take, "seq", "done", "count"),
             "done", new Method(Call::done, "done"),
             "resume", new Method(Call::resume, "after", "peek"),
             "forget", new Method(Call::forget));
@@ -74,13 +77,14 @@ final class PortRoutes {
         var fields = new PortBody(body, method.fields());
         String connector = fields.text("port").split("/", 2)[0];
         Call call = new Call(forwarder, fields, pass, asker);
-        if (body.size() <= Arrival.FREE_BYTES) {
+        int bytes = body.size() + fields.batchSize() * OPERATION_BYTES;
+        if (bytes <= Arrival.FREE_BYTES) {
             return method.body().apply(call);
         }
         // All that wait at a connector count as one holder, since they wait for the same readers.
         SharedPool requests = MemoryPlan.OF_PROCESS.requests;
         SharedPool.Claim room = requests.new Claim();
-        if (!room.tryHold(connector, requests.bytesOf(connector), body.size())) {
+        if (!room.tryHold(connector, requests.bytesOf(connector), bytes)) {
             throw Failure.TOO_MANY.because(
                     "this server holds too many requests for the connector; send it again later");
         }
@@ -100,16 +104,20 @@ final class PortRoutes {
             if (opaque && body.has("value")) {
                 throw Failure.BAD_REQUEST.because("give either 'value' or 'valueBase64', not both");
             }
+            String single = opaque ? "valueBase64" : "value";
+            if (body.has("values") && body.has(single)) {
+                throw Failure.BAD_REQUEST.because("give either '" + single + "' or 'values', not both");
+            }
             return operate(request()
                     .addPuts(Puts.newBuilder()
                             .setFirstSeq(body.number("seq"))
-                            .addValues(body.bytes(opaque ? "valueBase64" : "value"))
+                            .addAllValues(body.has("values") ? body.values() : List.of(body.bytes(single)))
                             .setOpaque(opaque)));
         }
 
         CompletableFuture<Reply> take() {
             return operate(request()
-                    .addTakes(Takes.newBuilder().setFirstSeq(body.number("seq")).setCount(1)));
+                    .addTakes(Takes.newBuilder().setFirstSeq(body.number("seq")).setCount(Math.max(1, body.batchSize()))));
         }
 
         CompletableFuture<Reply> done() {
@@ -157,7 +165,7 @@ final class PortRoutes {
             return Cancellable.recover(
                     Cancellable.map(
                             carry(request.setDone(body.number("done", 0))),
-                            response -> reply(Outcome.of(response).firstEntry().getValue())),
+                            response -> body.batchSize() > 0 ? BatchReply.of(response, body.number("seq"), body.batchSize()) : reply(Outcome.of(response).firstEntry().getValue())),
                     Failure.UNAVAILABLE,
                     cause -> reply(Outcome.unknown(cause.getMessage())));
         }

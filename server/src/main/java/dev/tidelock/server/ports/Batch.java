@@ -119,6 +119,15 @@ public final class Batch {
         return request.getTakesCount() > 0 ? request.getTakes(0).getFirstSeq() : 0;
     }
 
+    /** How many puts and takes it has. */
+    int operations() {
+        int takes = 0;
+        for (Takes run : request.getTakesList()) {
+            takes += run.getCount();
+        }
+        return values.length + takes;
+    }
+
     /** The last take's seq, or 0 if there is none. */
     long lastTakeSeq() {
         if (request.getTakesCount() == 0) {

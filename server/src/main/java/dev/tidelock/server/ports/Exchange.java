@@ -15,28 +15,24 @@ final class Exchange {
     /** The result if this server does not lead the shard, in which case nothing was done. */
     static final Response NOT_HERE = Response.getDefaultInstance();
 
-    /** A recall is answered with only its first outcomes once they are so large, since each is copied on its way. */
-    private static final int RECALLED_BYTES = 1 << 20;
+    /** A recall or a batch is answered with only its first outcomes once they are so large, since each is copied on its way. */
+    private static final int ANSWER_BYTES = 1 << 20;
 
     private final Request request;
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Response.Builder heard = Response.newBuilder();
     private final int operations;
-    private long recalledBytes;
+    private long answerBytes;
 
-    private Exchange(Request request) {
-        this.request = request;
-        operations = request.getPutsList().stream()
-                        .mapToInt(Puts::getValuesCount)
-                        .sum()
-                + request.getTakesList().stream().mapToInt(Takes::getCount).sum()
-                + request.getRecall().getCount();
+    private Exchange(Batch batch) {
+        request = batch.request();
+        operations = batch.operations() + request.getRecall().getCount();
     }
 
     /** Call it on {@code thread}. The result holds all responses, merged, up to the one that answers the request. */
     static CompletableFuture<Response> run(Ports ports, Route route, LeaderRequest leaderRequest, Executor thread) {
         Request request = leaderRequest.batch().request();
-        var exchange = new Exchange(request);
+        var exchange = new Exchange(leaderRequest.batch());
         ShardSession session = ports.open(
                 leaderRequest.client(),
                 leaderRequest.kind(),
@@ -62,8 +58,8 @@ final class Exchange {
             return;
         }
         heard.mergeFrom(response);
-        recalledBytes += request.hasRecall() ? response.getSerializedSize() : 0;
-        if (isAnswered() || recalledBytes > RECALLED_BYTES) {
+        answerBytes += operations > 1 ? response.getSerializedSize() : 0;
+        if (isAnswered() || answerBytes > ANSWER_BYTES) {
             result.complete(heard.clearError().clearRedirect().build());
         } else if (heard.hasError() || heard.hasRedirect()) {
             result.complete(heard.build());
@@ -75,7 +71,9 @@ final class Exchange {
             int completed = heard.getCompletedList().stream()
                     .mapToInt(Completed::getStepsCount)
                     .sum();
-            return completed + heard.getNotCompletedCount() >= operations;
+            int answers = completed + heard.getNotCompletedCount();
+            // An error would say that none of a batch has happened. The repeat of the rest gets it.
+            return answers >= operations || (answers > 0 && heard.hasError() && !request.hasRecall());
         }
         return !request.getForget() && heard.hasOpened() && heard.getDoneSaved() >= request.getDone();
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.server.ports;
 
+import dev.tidelock.client.proto.NotCompleted;
 import com.google.common.collect.ImmutableSet;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Response;
@@ -184,8 +185,8 @@ final class ForwardedRequest {
             }
             failed(error);
         } else if (leaderRequest.hasOperation()
-                && response.getNotCompletedCount() == 1
-                && response.getNotCompleted(0).hasRejected()) {
+                && response.getNotCompletedCount() == leaderRequest.batch().operations()
+                && response.getNotCompletedList().stream().allMatch(NotCompleted::hasRejected)) {
             failed(Failure.exception(response.getNotCompleted(0).getRejected()));
         } else if (!leaderRequest.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
             fetchWithRoom(delivery);

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * What the server that took a single request asks of a leader.
  *
  * @param ticket stands for the client's connection, through every try and at every leader
- * @param withdraws whether it takes back the operation that {@code batch} recalls
+ * @param withdraws whether it takes back the operations that {@code batch} recalls
  */
 record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdraws) {
     private static final int HEADER_BYTES = Long.BYTES + 1;
@@ -75,7 +75,7 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
     LeaderRequest withdrawal() {
         Request request = Request.newBuilder()
                 .setOpen(client.open().toBuilder().clearGeneration().clearCluster())
-                .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(1))
+                .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(batch.operations()))
                 .build();
         PortClient anyGeneration = PortClient.admit(request.getOpen(), client.grants());
         return new LeaderRequest(anyGeneration, new Batch(request, anyGeneration), ticket, true);
@@ -83,8 +83,9 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
 
     void applyTo(Session session) {
         session.identify(ticket);
-        if (withdraws) {
-            session.withdraw(batch.request().getRecall().getFirstSeq());
+        Recall recall = batch.request().getRecall();
+        for (int i = 0; withdraws && i < recall.getCount(); i++) {
+            session.withdraw(recall.getFirstSeq() + i);
         }
         batch.applyTo(session);
     }
