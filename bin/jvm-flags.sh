@@ -10,7 +10,7 @@ common=(
 )
 quick=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1)
 
-# Sets `flags` for the command $1. For a server that shares its machine it also sets `core_share`, and `crowded` if there
+# Sets `flags` for a command line. For a server that shares its machine it also sets `core_share`, and `crowded` if there
 # are eight or more with at most a core each.
 choose_flags() {
   core_share='' crowded=''
@@ -25,6 +25,9 @@ choose_flags() {
     bench | verify) throughput_flags 1 40 ;;
     # Only optimised code uses the processor's instructions for SHA-256 and base64.
     backup | restore) flags=(-XX:+UseSerialGC) ;;
+    # A stream repays optimised code, and one operation does not.
+    put) if [[ -f /dev/stdin || -p /dev/stdin ]]; then flags=(-XX:+UseSerialGC); else flags=("${quick[@]}"); fi ;;
+    take) if [[ $* =~ --count|--follow ]]; then flags=(-XX:+UseSerialGC); else flags=("${quick[@]}"); fi ;;
     # The proxy keeps its data outside the heap, so a small young generation makes each pause very short.
     proxy) flags=(-XX:+UseSerialGC -Xmx256m -Xmn16m -XX:MaxDirectMemorySize=8g) ;;
     # The demo's servers end before optimised code could repay the cores that compiling it takes.

@@ -1,5 +1,7 @@
 package dev.tidelock.cli.command;
 
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.model.JsonScanner;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
@@ -38,9 +40,13 @@ final class JsonLines {
     /** Returns null at the end of the input. */
     @Nullable
     Payload next() throws IOException {
-        for (ByteString bytes = readLine(); bytes != null; bytes = readLine()) {
+        for (byte[] read = readLine(); read != null; read = readLine()) {
             if (line < fromLine) {
                 continue;
+            }
+            ByteString bytes = UnsafeByteOperations.unsafeWrap(read);
+            if (JsonScanner.endOfValue(read, 0) == read.length) {
+                return new Payload(bytes, false);
             }
             if (line == 1 && bytes.startsWith(BYTE_ORDER_MARK)) {
                 bytes = bytes.substring(BYTE_ORDER_MARK.size());
@@ -79,12 +85,21 @@ final class JsonLines {
         }
     }
 
+    private int endOfLine() {
+        for (int at = position; at < limit; at++) {
+            if (chunk[at] == '\n') {
+                return at;
+            }
+        }
+        return limit;
+    }
+
     private String place() {
         return "line " + line + " of stdin";
     }
 
     /** Unlike a BufferedReader's, stops at the limit on a value, and blames bad bytes on their own line. */
-    private @Nullable ByteString readLine() throws IOException {
+    private byte @Nullable [] readLine() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         line++;
         while (true) {
@@ -92,20 +107,18 @@ final class JsonLines {
                 position = 0;
                 limit = Math.max(0, input.read(chunk));
                 if (limit == 0) {
-                    return bytes.size() == 0 ? null : ByteString.copyFrom(bytes.toByteArray());
+                    return bytes.size() == 0 ? null : bytes.toByteArray();
                 }
             }
             int start = position;
-            while (position < limit && chunk[position] != '\n') {
-                position++;
-            }
+            position = endOfLine();
             bytes.write(chunk, start, position - start);
             if (bytes.size() > PortWriter.MAX_VALUE_BYTES) {
                 throw Failure.badInput(place() + " is over the limit of " + PortWriter.MAX_VALUE_BYTES + " bytes");
             }
             if (position < limit) {
                 position++;
-                return ByteString.copyFrom(bytes.toByteArray());
+                return bytes.toByteArray();
             }
         }
     }
