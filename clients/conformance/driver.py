@@ -12,7 +12,7 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
     kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
-    flood {session, value, count}, drain {session, count}, clock: for timing
+    flood {session, value, count}, drain {session, value, count}, clock: for timing
 """
 
 import json

@@ -17,9 +17,10 @@ def measure(writer: Session, reader: Session, size: int, count: int) -> list[flo
     """Returns items a second, and the CPU microseconds of a put and of a take."""
     drivers = writer.driver, reader.driver
     cpu_before = [driver.call("clock")["cpuSeconds"] for driver in drivers]
+    value = as_json("x" * (size - 2))
     start = time.monotonic()
-    reader.send("drain", count=count)
-    writer.call("flood", value=as_json("x" * (size - 2)), count=count)
+    reader.send("drain", value=value, count=count)
+    writer.call("flood", value=value, count=count)
     reader.driver.receive()
     rate = count / (time.monotonic() - start)
     cpu = [driver.call("clock")["cpuSeconds"] - before for driver, before in zip(drivers, cpu_before)]

@@ -102,7 +102,7 @@ public final class Driver {
             case "save" -> session.saveDone().join();
             case "close" -> session.close();
             case "flood" -> flood((PortWriter) session, payload(command.get("value")), count);
-            case "drain" -> iterate((PortReader) session, count, taken -> {});
+            case "drain" -> drain((PortReader) session, payload(command.get("value")), count);
             case "clock" -> {
                 Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
                 reply = Map.of("cpuSeconds", cpu.toNanos() / 1e9);
@@ -187,6 +187,14 @@ public final class Driver {
             handle.accept((Outcome) word);
             reader.acknowledge(((Outcome) word).seq());
         }
+    }
+
+    private void drain(PortReader reader, Payload value, int count) throws InterruptedException {
+        iterate(reader, count, taken -> {
+            if (!((Outcome.Completed) taken).item().equals(value)) {
+                throw new IllegalStateException("another item came");
+            }
+        });
     }
 
     private static void flood(PortWriter writer, Payload value, int count) {

@@ -111,7 +111,10 @@ const commands: Record<string, (command: Command) => unknown> = {
     }
     assert.equal((await target.put(value)).outcome, "completed");
   },
-  drain: (command) => iterate(command, () => {}),
+  drain(command) {
+    const { bytes } = toValue(command.value) as Payload;
+    return iterate(command, (taken) => assert(Buffer.compare(taken.item.bytes, bytes) === 0));
+  },
   clock: () => ({ cpuSeconds: (process.cpuUsage().user + process.cpuUsage().system) / 1e6 }),
 };
 

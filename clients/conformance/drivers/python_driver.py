@@ -163,7 +163,12 @@ class Driver:
         assert isinstance(await result_of(writer.put(value)), Completed)
 
     async def drain(self, command: Json) -> None:
-        await self._iterate(command, lambda _: None)
+        data = command["value"]["json"].encode()
+
+        def check(taken: Completed) -> None:
+            assert taken.item.data == data
+
+        await self._iterate(command, check)
 
     async def clock(self, _: Json) -> Json:
         return {"cpuSeconds": time.process_time()}

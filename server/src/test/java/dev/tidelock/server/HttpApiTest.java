@@ -2,7 +2,6 @@ package dev.tidelock.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Status;
@@ -14,6 +13,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -99,7 +99,8 @@ class HttpApiTest {
         deployFifo("batch");
         Answer puts = post("put", "batch/in", "'seq': 1, 'values': [1.10, null , { 'a': [] },'é',-7]");
         assertThat(puts.status()).isEqualTo(200);
-        assertThat(puts.json().at("/outcomes/4/step").asText()).isEqualTo(put("batch/in", 5, "-7").field("step"));
+        assertThat(puts.json().at("/outcomes/4/step").asText())
+                .isEqualTo(put("batch/in", 5, "-7").field("step"));
 
         Answer takes = post("take", "batch/out", "'seq': 1, 'count': 1000, 'timeoutMs': 0");
         assertThat(takes.status()).isEqualTo(207);
@@ -116,17 +117,23 @@ class HttpApiTest {
     void aBatchFailsAsAWholeOnlyIfNoneOfItHappened() {
         deployFifo("partly");
         post("put", "partly/in", "'seq': 1, 'values': [1, 2]");
-        assertThat(post("put", "partly/in", "'seq': 1, 'values': [8, 9]").status()).isEqualTo(422);
+        assertThat(post("put", "partly/in", "'seq': 1, 'values': [8, 9]").status())
+                .isEqualTo(422);
         Answer mixed = post("put", "partly/in", "'seq': 2, 'values': [9, 3]");
         assertThat(mixed.status()).isEqualTo(207);
         assertThat(mixed.json().at("/outcomes/0/error").asText()).contains("another value");
         assertThat(mixed.json().at("/outcomes/1/outcome").asText()).isEqualTo("completed");
 
         post("resume", "partly/in", "'after': 0");
-        assertThat(post("put", "partly/in", "'seq': 3, 'values': [3, 4, 5]").json().findValuesAsText("outcome"))
+        assertThat(post("put", "partly/in", "'seq': 3, 'values': [3, 4, 5]")
+                        .json()
+                        .findValuesAsText("outcome"))
                 .containsExactly("completed", "unknown", "unknown");
-        assertThat(post("put", "partly/in", "'seq': 4, 'values': [4, 5]").status()).isEqualTo(412);
-        assertThat(post("take", "partly/out", "'seq': 1, 'count': 5, 'timeoutMs': 0").json().findValuesAsText("value"))
+        assertThat(post("put", "partly/in", "'seq': 4, 'values': [4, 5]").status())
+                .isEqualTo(412);
+        assertThat(post("take", "partly/out", "'seq': 1, 'count': 5, 'timeoutMs': 0")
+                        .json()
+                        .findValuesAsText("value"))
                 .containsExactly("1", "2", "3");
     }
 
@@ -140,7 +147,8 @@ class HttpApiTest {
             assertThat(post("take", "bulky/out", "'seq': 1, 'count': 4").json().findValuesAsText("outcome"))
                     .containsExactly("completed", "completed", "unknown", "unknown");
         }
-        assertThat(post("take", "bulky/out", "'seq': 3, 'count': 2, 'done': 2").status()).isEqualTo(200);
+        assertThat(post("take", "bulky/out", "'seq': 3, 'count': 2, 'done': 2").status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -150,7 +158,9 @@ class HttpApiTest {
         }
         assertThat(post("take", "any/out", "'seq': 1, 'count': 0").status()).isEqualTo(400);
         assertThat(post("take", "any/out", "'seq': 1, 'count': 1001").status()).isEqualTo(413);
-        assertThat(post("put", "any/in", "'seq': 1, 'values': [" + "1,".repeat(1000) + "1]").status()).isEqualTo(413);
+        assertThat(post("put", "any/in", "'seq': 1, 'values': [" + "1,".repeat(1000) + "1]")
+                        .status())
+                .isEqualTo(413);
     }
 
     @Test
@@ -208,13 +218,16 @@ class HttpApiTest {
     void aClosedConnectionWithdrawsEverySavedTakeOfItsBatch() throws Exception {
         cluster.deploy("tap", "import reo.lossy; tap(in, out) { lossy(in, out) }");
         Http follower = new Http(cluster.http((cluster.leaderOf("tap", "out") + 1) % 3));
-        try (var _ = follower.write(Http.rawPost("take", request("tap/out", "'seq': 1, 'count': 3, 'timeoutMs': 600000")))) {
+        try (var _ =
+                follower.write(Http.rawPost("take", request("tap/out", "'seq': 1, 'count': 3, 'timeoutMs': 600000")))) {
             awaitWaitingTakes("tap", 3);
             put("tap/in", 1, "1");
         }
         awaitWaitingTakes("tap", 0);
         put("tap/in", 2, "2");
-        assertThat(post("take", "tap/out", "'seq': 1, 'count': 3, 'timeoutMs': 0").json().findValuesAsText("outcome"))
+        assertThat(post("take", "tap/out", "'seq': 1, 'count': 3, 'timeoutMs': 0")
+                        .json()
+                        .findValuesAsText("outcome"))
                 .containsExactly("completed", "refused", "refused");
     }
 

@@ -1,15 +1,15 @@
 package dev.tidelock.cli.command;
 
-import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.model.JsonScanner;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonScanner;
 import dev.tidelock.server.ports.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -68,7 +68,9 @@ final class Output {
     /** In JSON a line break can only be white space, so replacing it changes no value. */
     static String oneLine(String json) {
         // Searching is several times quicker than replacing nothing.
-        return json.indexOf('\n') < 0 && json.indexOf('\r') < 0 ? json : json.replace('\n', ' ').replace('\r', ' ');
+        return json.indexOf('\n') < 0 && json.indexOf('\r') < 0
+                ? json
+                : json.replace('\n', ' ').replace('\r', ' ');
     }
 
     static String count(long number, String noun) {

@@ -15,7 +15,10 @@ final class BatchReply {
     private static final Outcome UNANSWERED = Outcome.unknown("not in this answer; repeat it");
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Entry(long seq, @JsonUnwrapped @Nullable Outcome outcome, @Nullable String error) {}
+    record Entry(
+            long seq,
+            @JsonUnwrapped @Nullable Outcome outcome,
+            @Nullable String error) {}
 
     private BatchReply() {}
 
@@ -28,7 +31,8 @@ final class BatchReply {
                 entries[(int) (other.getSeq() - firstSeq)] = rejected(other.getSeq(), other.getRejected());
             }
         }
-        boolean completed = Arrays.stream(entries).allMatch(entry -> entry.outcome() != null && entry.outcome().step() != null);
+        boolean completed = Arrays.stream(entries)
+                .allMatch(entry -> entry.outcome() != null && entry.outcome().step() != null);
         return Reply.json(completed ? 200 : MULTI_STATUS, Map.of("outcomes", entries));
     }
 

@@ -117,7 +117,9 @@ final class PortRoutes {
 
         CompletableFuture<Reply> take() {
             return operate(request()
-                    .addTakes(Takes.newBuilder().setFirstSeq(body.number("seq")).setCount(Math.max(1, body.batchSize()))));
+                    .addTakes(Takes.newBuilder()
+                            .setFirstSeq(body.number("seq"))
+                            .setCount(Math.max(1, body.batchSize()))));
         }
 
         CompletableFuture<Reply> done() {
@@ -165,7 +167,9 @@ final class PortRoutes {
             return Cancellable.recover(
                     Cancellable.map(
                             carry(request.setDone(body.number("done", 0))),
-                            response -> body.batchSize() > 0 ? BatchReply.of(response, body.number("seq"), body.batchSize()) : reply(Outcome.of(response).firstEntry().getValue())),
+                            response -> body.batchSize() > 0
+                                    ? BatchReply.of(response, body.number("seq"), body.batchSize())
+                                    : reply(Outcome.of(response).firstEntry().getValue())),
                     Failure.UNAVAILABLE,
                     cause -> reply(Outcome.unknown(cause.getMessage())));
         }

@@ -1,10 +1,8 @@
 package dev.tidelock.server.ports;
 
 import dev.tidelock.client.proto.Completed;
-import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
-import dev.tidelock.client.proto.Takes;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.server.api.Failure;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package dev.tidelock.server.ports;
 
-import dev.tidelock.client.proto.NotCompleted;
 import com.google.common.collect.ImmutableSet;
 import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
