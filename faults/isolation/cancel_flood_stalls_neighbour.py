@@ -23,6 +23,7 @@ FLOODS = {
 
 
 def flood(address: str, how: str, clients: int, seconds: int) -> str:
+    """Floods the connector `idle`, and returns what its streams heard."""
     channel = connect(address)
     streams = [Stream(channel, "idle/in" if "puts" in how else "idle/out", f"client{n}") for n in range(clients)]
     require(all(stream.opened.wait(20) for stream in streams), "the streams did not open")

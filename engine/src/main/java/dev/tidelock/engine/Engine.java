@@ -64,9 +64,12 @@ public interface Engine {
     /** Whether the port is here, and a step may rely on the absence of a request at it. */
     boolean canBeReason(String connector, String port);
 
-    /** Whether the connector goes on at another shard, so that a frame may bring it an item or ask about its requests. */
-    default boolean isSpread(String connector) {
-        return true;
+    /**
+     * A request at such a port has reached the host, which will hand it over later and then run the result. What other shards say to
+     * that connector meanwhile waits for it. A connector's requests must come in the order in which they were announced.
+     */
+    default Runnable expectRequest(String connector) {
+        return () -> {};
     }
 
     Admin admin();

@@ -1,14 +1,10 @@
 package dev.tidelock.cluster.shard;
 
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +17,12 @@ final class FairQueue<T> {
 
     private final NavigableSet<Place<T>> places =
             new TreeSet<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
-    private final NavigableSet<Place<T>> byAge = new TreeSet<>(Comparator.comparingLong(Place::number));
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
     private volatile @Nullable Object serving;
     private long servedBytes;
     private int mostSources = 1;
     private long lastEnd;
     private long added;
-    private long lastServed;
 
     /** Returns its end. It follows the element whose end is {@code afterEnd}, which is 0 for none. */
     long add(@Nullable Object source, long bytes, T element, long afterEnd) {
@@ -38,7 +32,6 @@ final class FairQueue<T> {
         Place<T> place = new Place<>(element, source, start, end, added++);
         lastEnd = Math.max(lastEnd, end);
         places.add(place);
-        byAge.add(place);
         if (source != null) {
             lastPlaces.put(source, place);
             mostSources = Math.max(mostSources, lastPlaces.size());
@@ -51,44 +44,8 @@ final class FairQueue<T> {
         if (places.isEmpty()) {
             return null;
         }
-        // The end of an element without a source may be that of one which has been served out of turn.
-        Place<T> first = byAge.first().source() == null ? byAge.first() : places.first();
-        advance(first);
-        return serve(first);
-    }
-
-    /**
-     * Polls out of turn, oldest first, the chosen sources' elements that came no later than the last of {@code source}. It is
-     * good until the queue is used otherwise.
-     */
-    Supplier<@Nullable T> outOfTurn(Object source, Predicate<Object> chosen) {
-        Place<T> last = lastPlaces.get(source);
-        if (last == null) {
-            return () -> null;
-        }
-        Iterator<Place<T>> due = byAge.headSet(last, true).stream()
-                .filter(place -> place.source() != null && chosen.test(place.source()))
-                .toList()
-                .iterator();
-        return () -> due.hasNext() ? serve(due.next()) : null;
-    }
-
-    /** Tells whether the element that was polled last came before all that {@code source} has here now. */
-    BooleanSupplier cameBefore(Object source) {
-        long first = lastPlaces.containsKey(source)
-                ? byAge.stream()
-                        .filter(place -> source.equals(place.source()))
-                        .findFirst()
-                        .orElseThrow()
-                        .number()
-                : added;
-        return () -> lastServed < first;
-    }
-
-    private T serve(Place<T> place) {
-        places.remove(place);
-        byAge.remove(place);
-        lastServed = place.number();
+        Place<T> place = places.removeFirst();
+        advance(place);
         if (places.isEmpty()) {
             servedBytes = Math.max(servedBytes, lastEnd);
             mostSources = 1;
@@ -124,7 +81,6 @@ final class FairQueue<T> {
 
     void clear() {
         places.clear();
-        byAge.clear();
         lastPlaces.clear();
     }
 }

@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>They run in their order while they fit one batch. Past that they form a backlog, in which each connector's requests
  * get an equal share, as do the frames and the results of jobs. Any other task, such as an order to freeze a connector,
  * still follows all that came before it. Requests whose absence can be a step's reason have a share of their own, so that no
- * flood at the connector's other ports keeps them from being saved. Later frames, and that connector's later requests, follow them. So while frames wait,
- * they and those requests may exceed their shares, up to as many bytes in each batch as all others get.
+ * flood at the connector's other ports keeps them from being saved. That connector's later requests follow them. So
+ * do other shards' messages to it, which the engine {@linkplain Engine#expectRequest holds back}, since frames mix connectors.
  */
 final class Inbox {
     /** Past this, streams leave their puts in the sockets, where the collector does not have to copy them. */
@@ -40,7 +39,11 @@ final class Inbox {
     private record Reasons(String connector) {}
 
     /** It is {@code queued} if its source had a backlog when it came. */
-    private record Task(long bytes, @Nullable Object sender, boolean queued, Consumer<Engine> work) {}
+    private record Task(long bytes, @Nullable Object sender, boolean queued, Consumer<Engine> work) {
+        Task andThen(Runnable next) {
+            return new Task(bytes, sender, queued, work.andThen(_ -> next.run()));
+        }
+    }
 
     private record Waiter(PortName port, Runnable action) {}
 
@@ -54,11 +57,8 @@ final class Inbox {
     /** Of the arrivals that are queued. */
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** Frames follow these requests of spread connectors, since one may ask whether there is none, as for a {@code lossy}. */
-    private long reasonsEnd;
-
-    /** The same for each source of this backlog that has had such a request. */
-    private final Map<Object, Long> reasonEnds = new HashMap<>();
+    /** For each connector in this backlog, the end of its last request whose absence can be a reason. */
+    private final Map<String, Long> reasonEnds = new HashMap<>();
 
     /** Of the ports that have had a task in this backlog. */
     private final Map<PortName, Object> sources = new ConcurrentHashMap<>();
@@ -138,68 +138,9 @@ final class Inbox {
             backlogBytes.addAndGet(task.bytes());
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
-        Batch batch = new Batch(engine);
-        BooleanSupplier beforeFrames = backlog.cameBefore(Source.FRAMES);
-        for (Task task; batch.taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
-            batch.run(task);
-            // A later request brings the oldest frame no nearer its turn.
-            boolean helps = task.sender() == Source.FRAMES
-                    || (task.sender() instanceof PortName port
-                            && beforeFrames.getAsBoolean()
-                            && isForFrames(sourceOf(port)));
-            batch.takenForFrames += !inOrder && helps ? task.bytes() : 0;
-        }
-        batch.catchUpWithFrames();
-        bytes.addAndGet(-batch.taken);
-        backlogBytes.addAndGet(inOrder ? 0 : -batch.taken);
-        backlog.finish();
-        if (!inOrder && backlog.isEmpty()) {
-            sources.clear();
-            reasonEnds.clear();
-        }
-        offerRoom();
-        return batch.notFrames;
-    }
-
-    private void addToBacklog(Task task, Engine engine) {
-        if (!(task.sender() instanceof PortName port)) {
-            backlog.add(task.sender(), task.bytes(), task, task.sender() == Source.FRAMES ? reasonsEnd : 0);
-            return;
-        }
-        boolean isReason = engine.canBeReason(port.connector(), port.port());
-        Reasons reasons = new Reasons(port.connector());
-        Object source = sources.get(port);
-        // A port's tasks keep their order, though a change may have made it a reason.
-        if (source == null || !backlog.has(source)) {
-            source = isReason ? reasons : port.connector();
-            sources.put(port, source);
-        }
-        long end = backlog.add(source, task.bytes(), task, reasonEnds.getOrDefault(reasons, 0L));
-        if (isReason) {
-            reasonEnds.put(source, end);
-            reasonsEnd = engine.isSpread(port.connector()) ? Math.max(reasonsEnd, end) : reasonsEnd;
-        }
-    }
-
-    private Object sourceOf(Object sender) {
-        return sender instanceof PortName port ? sources.getOrDefault(port, port.connector()) : sender;
-    }
-
-    private boolean isForFrames(Object source) {
-        return source == Source.FRAMES || reasonEnds.containsKey(source);
-    }
-
-    private final class Batch {
-        private final Engine engine;
-        private int notFrames;
-        private long taken;
-        private long takenForFrames;
-
-        Batch(Engine engine) {
-            this.engine = engine;
-        }
-
-        void run(Task task) {
+        int notFrames = 0;
+        long taken = 0;
+        for (Task task; taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
             if (task.sender() == Source.FRAMES) {
                 frameBytes.addAndGet(-task.bytes());
             } else {
@@ -208,17 +149,40 @@ final class Inbox {
             taken += task.bytes();
             task.work().accept(engine);
         }
-
-        /** A large request's turn comes only when every other source has had as many bytes, and no frame can wait that long. */
-        void catchUpWithFrames() {
-            if (takenForFrames < BATCH_BYTES) {
-                Supplier<@Nullable Task> tasks = backlog.outOfTurn(Source.FRAMES, Inbox.this::isForFrames);
-                for (Task task; takenForFrames < BATCH_BYTES && (task = tasks.get()) != null; ) {
-                    run(task);
-                    takenForFrames += task.bytes();
-                }
-            }
+        bytes.addAndGet(-taken);
+        backlogBytes.addAndGet(inOrder ? 0 : -taken);
+        backlog.finish();
+        if (!inOrder && backlog.isEmpty()) {
+            sources.clear();
+            reasonEnds.clear();
         }
+        offerRoom();
+        return notFrames;
+    }
+
+    private void addToBacklog(Task task, Engine engine) {
+        if (!(task.sender() instanceof PortName port)) {
+            backlog.add(task.sender(), task.bytes(), task, 0);
+            return;
+        }
+        boolean isReason = engine.canBeReason(port.connector(), port.port());
+        Object source = sources.get(port);
+        // A port's tasks keep their order, though a change may have made it a reason.
+        if (source == null || !backlog.has(source)) {
+            source = isReason ? new Reasons(port.connector()) : port.connector();
+            sources.put(port, source);
+        }
+        long afterEnd = reasonEnds.getOrDefault(port.connector(), 0L);
+        if (isReason) {
+            Task announced = task.andThen(engine.expectRequest(port.connector()));
+            reasonEnds.put(port.connector(), backlog.add(source, task.bytes(), announced, afterEnd));
+        } else {
+            backlog.add(source, task.bytes(), task, afterEnd);
+        }
+    }
+
+    private Object sourceOf(Object sender) {
+        return sender instanceof PortName port ? sources.getOrDefault(port, port.connector()) : sender;
     }
 
     void close() {

@@ -1,8 +1,9 @@
 package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import dev.tidelock.cluster.PortName;
 import dev.tidelock.engine.Engine;
@@ -19,11 +20,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxTest {
     private final Engine engine = CommittedState.empty(1).lead(1, 0);
-    private final Engine withLossy = Reflection.newProxy(
-            Engine.class,
-            (_, method, arguments) -> method.getName().equals("isSpread")
-                    ? !arguments[0].equals("local lossy")
-                    : arguments[0].toString().endsWith("lossy") && arguments[1].equals("out"));
+    private final Multiset<Object> expected = HashMultiset.create();
+    private final Engine withLossy = Reflection.newProxy(Engine.class, (_, method, arguments) -> {
+        if (method.getName().equals("expectRequest")) {
+            expected.add(arguments[0]);
+            return (Runnable) () -> expected.remove(arguments[0]);
+        }
+        return arguments[0].equals("lossy") && arguments[1].equals("out");
+    });
     private final Inbox inbox = new Inbox();
     private final List<String> ran = new ArrayList<>();
 
@@ -74,78 +78,29 @@ class InboxTest {
     }
 
     @Test
-    void aFrameFollowsTheRequestsWhoseAbsenceItMayAskAbout() {
+    void theEngineExpectsTheRequestsWhoseAbsenceAFrameMayAskAbout() {
         inbox.addRequest(port("lossy"), 4 << 20, note("flood"));
-        inbox.addRequest(port("lossy"), 0, note("take"));
-        inbox.addRequest(port("plain"), 8 << 20, note("other flood"));
-        inbox.addFrame(100, note("frame"));
+        inbox.addRequest(port("lossy"), 0, _ -> ran.add("take " + expected));
+        inbox.addRequest(port("plain"), 8 << 20, _ -> ran.add("other flood " + expected));
+        inbox.addFrame(100, _ -> ran.add("frame " + expected));
         inbox.addRequest(port("quiet"), 0, note("neighbour"));
         while (!inbox.isEmpty()) {
             inbox.runBatch(withLossy);
         }
 
-        assertThat(ran).containsExactly("neighbour", "flood", "take", "frame", "other flood");
-    }
-
-    @Test
-    void aFrameDoesNotWaitForTheTurnOfALargeRequestThatItFollows() {
-        IntStream.range(0, 1000).forEach(task -> inbox.addRequest(port("busy" + task % 100), 100_000, _ -> {}));
-        inbox.addRequest(port("lossy"), 1 << 20, note("large put"));
-        inbox.addRequest(port("lossy"), 0, note("take"));
-        inbox.addFrame(100, note("frame"));
-        inbox.addRequest(port("lossy"), 0, note("later"));
-
-        inbox.runBatch(withLossy);
-        assertThat(ran).containsExactly("large put", "take", "frame");
-
-        while (!inbox.isEmpty()) {
-            inbox.runBatch(withLossy);
-        }
-        assertThat(ran).containsExactly("large put", "take", "frame", "later");
+        assertThat(ran).containsExactly("neighbour", "frame [lossy x 2]", "flood", "take [lossy]", "other flood []");
         assertThat(inbox.bytes()).isZero();
     }
 
     @Test
-    void norIfAllTheBusyConnectorsHaveALossy() {
-        inbox.addRequest(port("large"), 1 << 20, note("large put"));
-        inbox.addFrame(100, note("frame"));
-        IntStream.range(0, 1000).forEach(task -> inbox.addRequest(port("busy" + task % 100), 100_000, _ -> {}));
-
-        inbox.runBatch(Reflection.newProxy(Engine.class, (_, _, _) -> true));
-
-        assertThat(ran).containsExactly("large put", "frame");
-    }
-
-    @Test
-    void aFloodThatFramesFollowLeavesOtherConnectorsTheirTurns() {
+    void aFloodAtALossyHoldsBackNoOtherConnectorsFramesOrRequests() {
         IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, note("flood")));
-        inbox.addFrame(100, _ -> {});
+        inbox.addFrame(100, note("frame"));
         inbox.addRequest(port("quiet"), 0, note("neighbour"));
 
         inbox.runBatch(withLossy);
 
-        assertThat(ran).containsExactly("neighbour", "flood");
-    }
-
-    @Test
-    void aFloodAtALossyWithinOneShardHoldsBackNoFrames() {
-        IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("local lossy"), 4 << 20, _ -> {}));
-        inbox.addFrame(100, note("frame"));
-
-        inbox.runBatch(withLossy);
-
-        assertThat(ran).containsExactly("frame");
-    }
-
-    /** Expected to fail, as the README's known issues say: when it is no longer skipped, assert it. */
-    @Test
-    void aFloodAtALossyHoldsBackNoOtherConnectorsFrames() {
-        IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, _ -> {}));
-        inbox.addFrame(100, note("a neighbour's frame"));
-
-        inbox.runBatch(withLossy);
-
-        assumeThat(ran).isNotEmpty();
+        assertThat(ran).containsExactly("neighbour", "frame", "flood");
     }
 
     @Test

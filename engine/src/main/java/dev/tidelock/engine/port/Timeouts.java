@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that is cut or never idle, the port's holder dismisses it. Where no verdict is coming, the answer is unknown.
  */
 final class Timeouts {
-    /** How long past its timeout an operation may wait for a definite answer that is not known to be coming. */
-    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
     /** How often a lane that lacks memory looks for it again. */
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -73,7 +70,7 @@ final class Timeouts {
             expire(session, request, Request.Expiry.WAITED);
         } else {
             Runnable leave = () -> giveUp(session, request, "it has been repeated, and waits on there");
-            request.keep(session, 0, context.timers.after(GRACE_NANOS, leave));
+            request.keep(session, 0, context.timers.afterGrace(leave));
         }
     }
 
@@ -141,7 +138,7 @@ final class Timeouts {
     }
 
     private void awaitRefusal(PortSession session, Request request) {
-        request.keep(session, 0, context.timers.after(GRACE_NANOS, () -> endGrace(session, request)));
+        request.keep(session, 0, context.timers.afterGrace(() -> endGrace(session, request)));
     }
 
     private void endGrace(PortSession session, Request request) {
@@ -165,7 +162,7 @@ final class Timeouts {
 
     /** Takes that wait only for their turn to be refused are not given up. */
     private void awaitRefusals(Request takes, long lastSeq) {
-        context.timers.after(GRACE_NANOS, () -> {
+        context.timers.afterGrace(() -> {
             if (lane.position() <= lastSeq && isFirstExpired() && !lane.isInDoubt() && lane.kept.hasRoomForTimeout()) {
                 awaitRefusals(takes, lastSeq);
             } else {

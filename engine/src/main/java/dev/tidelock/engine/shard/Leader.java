@@ -65,12 +65,15 @@ final class Leader implements Engine {
 
     @Override
     public void receive(ByteString frame) {
-        context.links.receive(frame);
+        if (!parts.held.isFull()) {
+            context.links.receive(frame);
+        }
     }
 
     @Override
     public int pass(byte[] frame, int offset, long nowNanos) {
-        int nextHop = context.links.pass(frame, offset, nowNanos);
+        // A parcel must not overtake messages that are held.
+        int nextHop = parts.held.isEmpty() ? context.links.pass(frame, offset, nowNanos) : Links.NOT_PASSED;
         if (nextHop != Links.NOT_PASSED) {
             context.count(Counter.PARCELS_PASSED);
         }
@@ -128,8 +131,8 @@ final class Leader implements Engine {
     }
 
     @Override
-    public boolean isSpread(String connector) {
-        return parts.isSpread(connector);
+    public Runnable expectRequest(String connector) {
+        return parts.held.expectRequest(connector);
     }
 
     @Override
@@ -147,6 +150,7 @@ final class Leader implements Engine {
     private void listen(long nowNanos) {
         context.advanceTo(nowNanos);
         context.timers.start(nowNanos);
+        parts.releaseHeld();
         context.links.deliver(nowNanos);
     }
 

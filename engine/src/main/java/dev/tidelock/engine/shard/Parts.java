@@ -70,6 +70,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private static final long CHECK_EVERY_NANOS = 10_000_000;
 
     final Context context;
+    final HeldMessages held = new HeldMessages();
     private final Budget budget;
     private final Quarters quarters;
     private final Arrivals arrivals;
@@ -124,12 +125,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void linkUp(int peer) {
+        held.dropFrom(peer);
         alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::greet));
         moves.linkChanged(peer);
     }
 
     @Override
     public void linkDown(int peer) {
+        held.dropFrom(peer);
         context.count(Counter.LINKS_LOST);
         linkStaysDown(peer);
         moves.linkChanged(peer);
@@ -140,9 +143,20 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::lose));
     }
 
-    /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */
     @Override
     public void receive(int peer, Messages.Message message) {
+        AssembledPart part = parts.get(message.getDeployment());
+        if (part == null || !held.hold(part.store.part().connector(), peer, message)) {
+            deliver(peer, message);
+        }
+    }
+
+    void releaseHeld() {
+        held.release(this::deliver);
+    }
+
+    /** A part that is installed later greets its neighbours, so nothing is lost by dropping what comes before. */
+    private void deliver(int peer, Messages.Message message) {
         AssembledPart part = parts.get(message.getDeployment());
         if (message.hasTransfer() || message.hasReceipt()) {
             moves.receive(peer, message);
@@ -270,10 +284,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 part.enter(Stage.PAUSED);
             }
         });
-    }
-
-    boolean isSpread(String connector) {
-        return byConnector.getOrDefault(connector, List.of()).stream().anyMatch(part -> part.live.isSpread);
     }
 
     boolean canBeReason(String connector, String port) {

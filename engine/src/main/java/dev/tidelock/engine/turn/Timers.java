@@ -1,5 +1,7 @@
 package dev.tidelock.engine.turn;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Delayed work. Requests arrive between turns, when the time is not known, so delays start at the next turn. */
 public final class Timers {
+    /** How long past its timeout an operation may wait for a definite answer that is not known to be coming. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final int GRACES_IN_A_TURN = 4096;
+
     public final class Timer {
         private final long order = ++made;
 
@@ -41,6 +48,11 @@ public final class Timers {
     private final List<Timer> unstarted = new ArrayList<>();
     private final PriorityQueue<Timer> started = new PriorityQueue<>(
             Comparator.<Timer>comparingLong(timer -> timer.nanos).thenComparingLong(timer -> timer.order));
+
+    // Their delays are equal, so they end in the order in which they began.
+    private final List<Timer> unstartedGraces = new ArrayList<>();
+    private final Queue<Timer> graces = new ArrayDeque<>();
+
     private long made;
 
     /** Timers that are cancelled and still queued. Taking them out one by one would need a search for each. */
@@ -52,27 +64,45 @@ public final class Timers {
         return timer;
     }
 
+    /** A flood leaves a great many of these, so each turn ends only some, and they may end late. */
+    public Timer afterGrace(Runnable work) {
+        Timer timer = new Timer(GRACE_NANOS, work);
+        unstartedGraces.add(timer);
+        return timer;
+    }
+
     /** A queue for a {@link Chore} that is to run after a fixed delay. */
     public Consumer<Runnable> afterMillis(long delayMillis) {
         return work -> after(TimeUnit.MILLISECONDS.toNanos(delayMillis), work);
     }
 
     public void start(long nowNanos) {
-        for (Timer timer : unstarted) {
-            timer.nanos += nowNanos;
-            timer.isStarted = true;
-            started.add(timer);
-        }
-        unstarted.clear();
-        if (cancelled > started.size() / 2) {
+        start(unstarted, started, nowNanos);
+        start(unstartedGraces, graces, nowNanos);
+        if (cancelled > (started.size() + graces.size()) / 2) {
             started.removeIf(timer -> timer.work == null);
+            graces.removeIf(timer -> timer.work == null);
             cancelled = 0;
         }
     }
 
+    private static void start(List<Timer> timers, Queue<Timer> queue, long nowNanos) {
+        for (Timer timer : timers) {
+            timer.nanos += nowNanos;
+            timer.isStarted = true;
+            queue.add(timer);
+        }
+        timers.clear();
+    }
+
     public void runDue(long nowNanos) {
-        while (!started.isEmpty() && started.peek().nanos <= nowNanos) {
-            Timer timer = started.remove();
+        runDue(started, Integer.MAX_VALUE, nowNanos);
+        runDue(graces, GRACES_IN_A_TURN, nowNanos);
+    }
+
+    private void runDue(Queue<Timer> queue, int most, long nowNanos) {
+        for (int count = 0; count < most && !queue.isEmpty() && queue.peek().nanos <= nowNanos; count++) {
+            Timer timer = queue.remove();
             Runnable work = timer.work;
             timer.work = null;
             if (work == null) {
@@ -84,10 +114,14 @@ public final class Timers {
     }
 
     boolean hasUnstarted() {
-        return !unstarted.isEmpty();
+        return !unstarted.isEmpty() || !unstartedGraces.isEmpty();
     }
 
     public long dueNanos(long latestNanos) {
-        return started.isEmpty() ? latestNanos : Math.min(latestNanos, started.peek().nanos);
+        return dueNanos(started, dueNanos(graces, latestNanos));
+    }
+
+    private static long dueNanos(Queue<Timer> queue, long latestNanos) {
+        return queue.isEmpty() ? latestNanos : Math.min(latestNanos, queue.peek().nanos);
     }
 }
