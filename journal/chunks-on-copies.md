@@ -52,7 +52,7 @@ A copy keeps the chunks of its [backlogs](backlogs-on-disk.md#the-rules-as-built
 
 | Rule | What follows |
 |---|---|
-| Each copy writes a sealed chunk from its own memory, and saves its chunks before each snapshot. | Until then the log has the items. A follower with eight chunks unwritten applies no more records. |
+| Each copy writes a sealed chunk from its own memory, and saves its chunks before each snapshot. | Until then the log has the items. A follower with eight large or 64 small chunks unwritten applies no more records. |
 | `ChunkRepair` fetches what a copy lists and lacks, from any copy of any shard. | One path serves catch-up, damage and moves. The files are its only record of progress. |
 | A copy that lacks chunks votes, and may lead, but counts as behind. | The group has its third log back within seconds. A leader fetches what it needs on demand. |
 | After a snapshot, a copy deletes the chunks that neither it nor the live state lists, and that nothing pins. | `Compaction` takes a snapshot early when that frees space. A restarted copy deletes nothing until it has replayed its log. |

@@ -86,7 +86,7 @@ root finds that the region has no such channel.
 | Changes are written after the turn has fired, as runs of seqs with one timeout, asker and value. | A request that is served at once costs nothing, and a thousand takes are one effect. |
 | A withdrawal is in the same record as any step or share that relies on it, or an earlier one. | A failover cannot bring back a request that a saved step has passed. |
 | A session whose way to its client has broken is *detached*, and waits on in the client's place. A new leader makes such sessions from the log. | Order, timeouts and rounds work as for any request. |
-| In an overloaded leader's inbox, a connector's saving ports have a share of their own. Its later requests, and later frames, follow theirs. | A flood at another port delays no save, and nothing passes a request that is about to be saved. |
+| In an overloaded leader's inbox, a connector's saving ports have a share of their own. Its later requests, and other shards' later messages to it, follow theirs. | A flood at another port delays no save, and nothing passes a request that is about to be saved. |
 | A repeat replaces detached askers. | Its own timeout counts, and closing it withdraws the request. |
 
 A repeat at any port says how long it has waited, and an offer to a new parent gives each place. With the logged places of rivals, that keeps the order of service through a failover.

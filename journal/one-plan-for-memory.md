@@ -58,7 +58,16 @@ Three servers with 256 MB heaps shared four cores with other clusters, on a mach
 | `many_backlogs_at_once --buffers 20 --items 3000 --size 10000` | 600 MB in 20 s and 618 files. A neighbour waited 0.7 s at most. |
 | `many_backlogs_at_once`, with 1,000 buffers | 600 MB in 74 s, and in 161 s. The three buffers that were read after a crash were whole. There were 27,000 and 49,000 files, and a neighbour waited 5.3 and 9.3 s. |
 
-**Open.** The cause of that wait was not found. The likeliest is the fsync and the deletion of each small file, which a file shared by many buffers would spare.
+Thread dumps later showed the four writers of each copy in an fsync for four fifths of the time. Every other chunk of the shard queued behind a thousand small ones,
+and so did the joins, which hardly ran. Chunks of up to 64 KiB now have 32 writers of their own.
+
+| The same 1,000 buffers, at a load of 55 to 160 | Fill | Files | The neighbour's longest wait |
+|---|---|---|---|
+| Four writers for all | 63 and 65 s | 47,000 and 50,000 | 0.8 and 0.5 s |
+| 32 more for small chunks | 31 s | 33,000 | 1.4 s |
+
+The waits of 5 to 9 s did not come back with either, so that queue is only their likeliest cause. Two other designs were judged by arithmetic. Syncing a chunk only at the next snapshot
+would spare about half of the fsyncs. Packing many chunks into one file would spare nearly all, but needs an index at each start, and rewriting to give space back.
 
 ## The pools and their shares
 

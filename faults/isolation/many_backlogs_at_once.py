@@ -33,6 +33,7 @@ def case() -> Verdict:
         say(f"filled in {now() - began:.0f} s; chunks: {len(chunks(c, 0))}; heaps in MiB: {c.heaps_mib()}")
 
         c.kill_everything()
+        began = now()
         c.up().check()
         right = 0
         for buffer in (sample := {1, args.buffers // 2, args.buffers}):
@@ -40,6 +41,7 @@ def case() -> Verdict:
             assert reader.stdout
             right += [json.loads(line) for line in reader.stdout] == [[value, buffer] for value in values]
             reader.wait()
+        say(f"restarted and read in {now() - began:.0f} s")
         dead = c.dead()
     figure = f"{right} of {len(sample)} buffers were whole; the neighbour once waited {longest:.1f} s"
     return right == len(sample) and longest < 5 and not dead, figure

@@ -12,11 +12,16 @@ import java.util.function.Supplier;
  * {@linkplain #put puts} what is {@linkplain #missing missing}. Any thread may call.
  */
 public interface Chunks {
+    /** Writing a file of up to this size is mostly waiting for its fsync. Those that overlap share the file system's commit. */
+    int SMALL_BYTES = 64 << 10;
+
+    int SMALL_WRITERS = 32;
+
     /**
      * Writes a file in the background, for the record being applied. While too many wait, no more records are delivered. If the
      * write fails the copy restarts, and applies the record again.
      */
-    void save(HashCode hash, Supplier<byte[]> content);
+    void save(HashCode hash, long roughBytes, Supplier<byte[]> content);
 
     /** Writes or replaces a file, and returns its name. It waits for the disk. */
     HashCode put(byte[] content) throws IOException;

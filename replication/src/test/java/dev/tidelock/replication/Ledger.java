@@ -88,7 +88,7 @@ final class Ledger implements StateMachine {
         numbers.add(number);
         if (chunksKept > 0) {
             byte[] content = record(number, Long.BYTES);
-            files().save(ChunkStore.nameOf(content), () -> content);
+            files().save(ChunkStore.nameOf(content), Chunks.SMALL_BYTES + 1, () -> content);
         }
     }
 

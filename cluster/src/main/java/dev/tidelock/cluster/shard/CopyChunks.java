@@ -43,6 +43,7 @@ final class CopyChunks implements ChunkSink {
 
     private final Remote remote;
     private final Executor writers = DiskThreads.named("chunk-write");
+    private final Executor smallWriters = DiskThreads.named("chunk-write-small", Chunks.SMALL_WRITERS);
     private final Executor readers = DiskThreads.named("chunk-read");
     private final ItemReader itemReader =
             new ItemReader((hash, ranges) -> files().readUnchecked(hash, ranges), this::readOrFetch);
@@ -109,7 +110,7 @@ final class CopyChunks implements ChunkSink {
 
     @Override
     public void save(Chunk chunk, List<Value> items) {
-        files().save(chunk.hash(), () -> ChunkFormat.encode(items));
+        files().save(chunk.hash(), chunk.itemBytes(), () -> ChunkFormat.encode(items));
     }
 
     @Override
@@ -140,7 +141,8 @@ final class CopyChunks implements ChunkSink {
 
             @Override
             public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
-                start(writers, () -> Chunk.of(files().put(ChunkFormat.encode(items)), items), written, failed);
+                boolean small = items.stream().mapToLong(Value::size).sum() <= Chunks.SMALL_BYTES;
+                start(small ? smallWriters : writers, () -> Chunk.of(files().put(ChunkFormat.encode(items)), items), written, failed);
             }
 
             @Override

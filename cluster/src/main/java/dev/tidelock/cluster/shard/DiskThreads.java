@@ -12,11 +12,15 @@ final class DiskThreads {
 
     private DiskThreads() {}
 
-    /** It has no threads while it is idle, so it need not be closed. */
     static Executor named(String name) {
+        return named(name, THREADS);
+    }
+
+    /** It has no threads while it is idle, so it need not be closed. */
+    static Executor named(String name, int threads) {
         var pool = new ThreadPoolExecutor(
-                THREADS,
-                THREADS,
+                threads,
+                threads,
                 10,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),

@@ -2,13 +2,12 @@ package dev.tidelock.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterators;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.hash.HashCode;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.storage.ChunkStore;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,16 +17,13 @@ import java.util.stream.Stream;
 
 /** A run's {@link Chunks}: its {@link ChunkStore}, and the writes that applied records have left to the background. */
 final class RunChunks implements Chunks {
-    /** Each file takes an fsync, and those that overlap share the file system's commit. */
-    private static final int WRITERS = 4;
-
-    private static final int MOST_UNWRITTEN = 2 * WRITERS;
+    /** Each holds a chunk in the heap. */
+    private static final int LARGE_WRITERS = 4;
 
     private final Run run;
     private final ChunkStore store;
-
-    /** Guarded by itself. */
-    private final Iterator<Executor> writers;
+    private final Writers small;
+    private final Writers large;
 
     /** Their records are in the log until a snapshot has been through {@link #sync}. */
     private final Map<HashCode, Supplier<byte[]>> unwritten = new ConcurrentHashMap<>();
@@ -35,29 +31,42 @@ final class RunChunks implements Chunks {
     RunChunks(Run run) {
         this.run = run;
         store = run.storage.chunks();
-        writers = Iterators.cycle(Stream.generate(run.setting.environment.workers())
-                .limit(WRITERS)
-                .toList());
+        small = new Writers(SMALL_WRITERS);
+        large = new Writers(LARGE_WRITERS);
     }
 
     /** Whether records should wait in the log, until the disk has caught up. */
     boolean isBehind() {
-        return unwritten.size() >= MOST_UNWRITTEN;
+        return small.areBehind() || large.areBehind();
     }
 
     @Override
-    public void save(HashCode hash, Supplier<byte[]> content) {
+    public void save(HashCode hash, long roughBytes, Supplier<byte[]> content) {
         if (!store.renew(hash) && unwritten.putIfAbsent(hash, content) == null) {
-            run.offLoop(nextWriter(), () -> {
-                write(hash);
-                run.post(() -> {});
-            });
+            (roughBytes <= SMALL_BYTES ? small : large).start(hash);
         }
     }
 
-    private Executor nextWriter() {
-        synchronized (writers) {
-            return writers.next();
+    private final class Writers {
+        private final List<Executor> executors;
+        private final AtomicInteger started = new AtomicInteger();
+        private final AtomicInteger waiting = new AtomicInteger();
+
+        Writers(int count) {
+            executors = Stream.generate(run.setting.environment.workers()).limit(count).toList();
+        }
+
+        boolean areBehind() {
+            return waiting.get() >= 2 * executors.size();
+        }
+
+        void start(HashCode hash) {
+            waiting.incrementAndGet();
+            run.offLoop(executors.get(Math.floorMod(started.getAndIncrement(), executors.size())), () -> {
+                write(hash);
+                waiting.decrementAndGet();
+                run.post(() -> {});
+            });
         }
     }
 
