@@ -5,6 +5,9 @@ A backup took no chunk of a backlog to be over 4 MiB. But a long backlog's chunk
 From 15 MB on, `backup` itself failed, on the JSON library's default limit for a string.
 
 The bound is now 32 MiB, and only a request's size limits its strings. The files were always whole, so earlier backups can now be restored.
-A cluster with 256 MB heaps still takes no chunk of over about 19 MB, which only larger heaps can write.
+
+A cluster with 256 MB heaps still refused a chunk of 20.8 MB, which a larger heap had written: "gRPC message exceeds maximum size". Raising that limit would have let
+six such calls fill the heap, and four fetches a follower's. So chunks now travel in pieces of 5 MiB, in backups, restores and between servers. Most are one piece.
+A source checks the whole file for each piece, and a target gathers them in a draft on its disk.
 
 `faults/saved/large_chunks_stop_restore.py` shows both. The other tests of backups had small heaps, on which chunks do not grow.

@@ -1,5 +1,6 @@
 package dev.tidelock.replication;
 
+import com.google.protobuf.ByteString;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.util.Collection;
@@ -17,6 +18,20 @@ public interface Chunks {
 
     int SMALL_WRITERS = 32;
 
+    /** Files travel in pieces of this size, so a small heap can pass on those that a large one wrote. Most are one piece. */
+    int PIECE_BYTES = 5 << 20;
+
+    /** The content of a file from an offset on. Only the last is not full, so it may be empty. */
+    record Piece(int offset, ByteString content) {
+        public boolean last() {
+            return content.size() < PIECE_BYTES;
+        }
+
+        public int end() {
+            return offset + content.size();
+        }
+    }
+
     /**
      * Writes a file in the background, for the record being applied. While too many wait, no more records are delivered. If the
      * write fails the copy restarts, and applies the record again.
@@ -26,6 +41,9 @@ public interface Chunks {
     /** Writes or replaces a file, and returns its name. It waits for the disk. */
     HashCode put(byte[] content) throws IOException;
 
+    /** Waits for the disk. The last piece gives the file its name, or fails if the pieces do not match that. */
+    void putPiece(HashCode hash, Piece piece) throws IOException;
+
     /** Shares a file with another copy on this server. Returns false if that lacks it, or the file system cannot. */
     boolean link(HashCode hash, Chunks source) throws IOException;
 
@@ -34,6 +52,9 @@ public interface Chunks {
 
     /** Waits for the disk. A file that cannot be read, or does not match its name, is missing from then on. */
     byte[] read(HashCode hash) throws IOException;
+
+    /** As {@link #read}, but it keeps only one piece in the heap. */
+    Piece readPiece(HashCode hash, int offset) throws IOException;
 
     /** Lists the folder. Files that have been deleted from outside are missing from then on. */
     void checkNames() throws IOException;

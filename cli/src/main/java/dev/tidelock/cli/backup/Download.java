@@ -1,5 +1,6 @@
 package dev.tidelock.cli.backup;
 
+import java.io.ByteArrayOutputStream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
@@ -96,9 +97,12 @@ public final class Download {
     private int saveBacklogChunk(int shard, String name) throws IOException {
         byte[] content = folder.soundChunk(name);
         if (content == null) {
-            content = Base64.getDecoder()
-                    .decode(admin.call("backup-fetch", new Backup.Fetch(shard, name), Backup.Fetched.class)
-                            .content());
+            var pieces = new ByteArrayOutputStream();
+            for (int offset = 0; offset == pieces.size(); offset += Backup.BACKLOG_PIECE_BYTES) {
+                var fetched = admin.call("backup-fetch", new Backup.Fetch(shard, name, offset), Backup.Fetched.class);
+                pieces.write(Base64.getDecoder().decode(fetched.content()));
+            }
+            content = pieces.toByteArray();
             folder.add(name, content);
             sentBytes.addAndGet(content.length);
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.cli.backup;
 
+import java.util.Arrays;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Backup;
@@ -121,10 +122,11 @@ public final class Upload {
 
     private int storeChunk(String server, int shard, String name) throws IOException {
         byte[] content = folder.chunk(name);
-        var _ = admin.call(
-                "restore-store",
-                new Restore.Store(server, shard, Base64.getEncoder().encodeToString(content)),
-                Object.class);
+        for (int offset = 0; offset <= content.length; offset += Backup.BACKLOG_PIECE_BYTES) {
+            byte[] piece = Arrays.copyOfRange(content, offset, Math.min(content.length, offset + Backup.BACKLOG_PIECE_BYTES));
+            var request = new Restore.Store(server, shard, name, offset, Base64.getEncoder().encodeToString(piece));
+            var _ = admin.call("restore-store", request, Object.class);
+        }
         progress.add(content.length);
         return content.length;
     }

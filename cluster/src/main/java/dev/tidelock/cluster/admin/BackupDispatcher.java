@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.replication.Chunks;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterException;
@@ -34,12 +36,21 @@ record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, 
 
     @Override
     public Backup.Fetched fetch(Backup.Fetch request) {
-        if (!request.chunk().matches("[0-9a-f]{64}")) {
+        HashCode hash = requirePlace(request.chunk(), request.offset());
+        Chunks.Piece piece = transfers.fetchPiece(request.shard(), hash, request.offset());
+        return new Backup.Fetched(Base64.getEncoder().encodeToString(piece.content().toByteArray()));
+    }
+
+    private static HashCode requirePlace(String chunk, int offset) {
+        if (!chunk.matches("[0-9a-f]{64}")) {
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST, "a chunk's name is its SHA-256, in hexadecimal");
         }
-        return new Backup.Fetched(Base64.getEncoder()
-                .encodeToString(transfers.fetch(request.shard(), HashCode.fromString(request.chunk()))));
+        if (offset < 0 || offset > Backup.BACKLOG_CHUNK_BYTES) {
+            throw new ClusterException(
+                    ClusterException.Kind.BAD_REQUEST, "a piece's offset is from 0 to " + Backup.BACKLOG_CHUNK_BYTES);
+        }
+        return HashCode.fromString(chunk);
     }
 
     @Override
@@ -58,8 +69,12 @@ record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, 
     }
 
     @Override
-    public void store(Restore.Store chunk) {
-        transfers.store(chunk.server(), chunk.shard(), Loads.decode(chunk.content()));
+    public void store(Restore.Store piece) {
+        transfers.store(
+                piece.server(),
+                piece.shard(),
+                requirePlace(piece.chunk(), piece.offset()),
+                new Chunks.Piece(piece.offset(), UnsafeByteOperations.unsafeWrap(Loads.decode(piece.content()))));
     }
 
     @Override

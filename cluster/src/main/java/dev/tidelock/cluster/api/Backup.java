@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import dev.tidelock.replication.Chunks;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.ConnectorLimits;
 import java.util.List;
@@ -13,6 +14,9 @@ public record Backup() {
 
     /** Nor is one of a backlog, which grows to 4 MiB before its last item. That may be a join's largest group, with its key. */
     public static final int BACKLOG_CHUNK_BYTES = 2 * ConnectorLimits.COMBINED_BYTES;
+
+    /** Those are fetched and stored in pieces of this size. The last is shorter, and may be empty. */
+    public static final int BACKLOG_PIECE_BYTES = Chunks.PIECE_BYTES;
 
     /** The name of a chunk with this content. */
     public static String nameOf(byte[] chunk) {
@@ -55,8 +59,8 @@ public record Backup() {
         }
     }
 
-    /** Asks for a chunk of a shard's backlog. */
-    public record Fetch(int shard, String chunk) {}
+    /** Asks for a piece of a chunk of a shard's backlog. */
+    public record Fetch(int shard, String chunk, int offset) {}
 
     /** Its content, in base64. */
     public record Fetched(String content) {}

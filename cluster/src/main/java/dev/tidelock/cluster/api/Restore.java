@@ -47,8 +47,8 @@ public record Restore(String id, Backup.Formats formats, Map<String, String> sit
      */
     public record Lacking(String server, List<String> chunks, boolean whole) {}
 
-    /** A chunk for that server's copy of a shard, in base64. */
-    public record Store(String server, int shard, String content) {}
+    /** A {@linkplain Backup#BACKLOG_PIECE_BYTES piece} of a chunk for that server's copy of a shard, in base64. */
+    public record Store(String server, int shard, String chunk, int offset, String content) {}
 
     /** The connectors run. The notes say where this cluster cannot follow their placement rules. */
     public record Reply(List<String> connectors, List<String> notes) {}

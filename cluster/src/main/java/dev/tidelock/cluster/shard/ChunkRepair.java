@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.replication.Chunks;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -124,7 +125,7 @@ final class ChunkRepair {
     /** Another copy on this server may have it, or an operator may have put it back. */
     private boolean findHere(HashCode hash) {
         try {
-            return transfers.link(hash, chunks.files()) || chunks.files().read(hash).length > 0;
+            return transfers.link(hash, chunks.files()) || chunks.files().readPiece(hash, 0).end() > 0;
         } catch (IOException _) {
             return false;
         }
@@ -139,8 +140,14 @@ final class ChunkRepair {
 
     private boolean fetch(HashCode hash, List<String> servers) {
         try {
-            return transfers.hasRoom()
-                    && chunks.files().put(transfers.fetchFrom(servers, hash)).equals(hash);
+            for (int offset = 0; transfers.hasRoom(); offset += Chunks.PIECE_BYTES) {
+                Chunks.Piece piece = transfers.fetchFrom(servers, hash, offset);
+                chunks.files().putPiece(hash, piece);
+                if (piece.last()) {
+                    return true;
+                }
+            }
+            return false;
         } catch (IOException e) {
             throw Waiting.failure(e);
         }

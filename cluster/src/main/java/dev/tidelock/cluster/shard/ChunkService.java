@@ -36,6 +36,21 @@ final class ChunkService {
         }
     }
 
+    /** Where a piece begins. */
+    record Place(int shard, HashCode hash, int offset) {
+        static final int BYTES = 2 * Integer.BYTES + HASH_BYTES;
+
+        static Place read(ByteString request) {
+            ByteBuffer bytes = request.substring(0, BYTES).asReadOnlyByteBuffer();
+            byte[] name = new byte[HASH_BYTES];
+            return new Place(bytes.get(name).getInt(), HashCode.fromBytes(name), bytes.getInt());
+        }
+
+        ByteString toBytes() {
+            return ByteString.copyFrom(ByteBuffer.allocate(BYTES).put(hash.asBytes()).putInt(shard).putInt(offset).flip());
+        }
+    }
+
     private final Copies copies;
     private final Executor workers = DiskThreads.named("chunk-serve");
 
@@ -70,28 +85,25 @@ final class ChunkService {
                 asked.shard(), copies.require(asked.shard()).chunks().files().missing(asked.hashes()));
     }
 
-    /** The request is a chunk's name. */
+    /** The request is a {@link Place}, and the answer the content of the piece there. */
     CompletableFuture<ByteString> read(ByteString request) {
-        HashCode hash = HashCode.fromBytes(request.toByteArray());
+        Place place = Place.read(request);
         return onWorker(() -> {
             for (Copy copy : copies.all()) {
-                if (copy.chunks().has(hash)) {
-                    return UnsafeByteOperations.unsafeWrap(copy.chunks().files().read(hash));
+                if (copy.chunks().has(place.hash())) {
+                    return copy.chunks().files().readPiece(place.hash(), place.offset()).content();
                 }
             }
-            throw Waiting.unavailable("it lacks the chunk " + hash);
+            throw Waiting.unavailable("it lacks the chunk " + place.hash());
         });
     }
 
-    /** The request is a shard's number, and then a chunk. */
+    /** The request is a {@link Place}, and then the content of the piece there. */
     CompletableFuture<ByteString> store(ByteString request) {
+        Place place = Place.read(request);
         return onWorker(() -> {
-            Chunks files = copies.require(request.substring(0, Integer.BYTES)
-                            .asReadOnlyByteBuffer()
-                            .getInt())
-                    .chunks()
-                    .files();
-            var _ = files.put(request.substring(Integer.BYTES).toByteArray());
+            Chunks files = copies.require(place.shard()).chunks().files();
+            files.putPiece(place.hash(), new Chunks.Piece(place.offset(), request.substring(Place.BYTES)));
             files.sync();
             return ByteString.EMPTY;
         });

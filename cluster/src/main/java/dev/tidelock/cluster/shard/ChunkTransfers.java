@@ -7,10 +7,8 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
-import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -81,20 +79,34 @@ public final class ChunkTransfers implements AutoCloseable {
         calls.serve(ABSENT, service::absent);
     }
 
-    /** A chunk's content, checked against its hash. The shard's own servers are asked first. */
-    public byte[] fetch(int shard, HashCode hash) {
+    /** A chunk's content, checked against its hash. */
+    byte[] fetch(int shard, HashCode hash) {
+        Chunks.Piece piece = fetchPiece(shard, hash, 0);
+        ByteString pieces = piece.content();
+        while (!piece.last()) {
+            piece = fetchPiece(shard, hash, piece.end());
+            pieces = pieces.concat(piece.content());
+        }
+        byte[] content = pieces.toByteArray();
+        if (!ChunkStore.nameOf(content).equals(hash)) {
+            throw Waiting.unavailable("the chunk " + hash + " was damaged on its way");
+        }
+        return content;
+    }
+
+    /** Its source has checked the whole chunk. The shard's own servers are asked first. */
+    public Chunks.Piece fetchPiece(int shard, HashCode hash, int offset) {
         try {
-            return fetchFrom(locate(shard, List.of(hash)).get(hash), hash);
+            return fetchFrom(locate(shard, List.of(hash)).get(hash), hash, offset);
         } catch (ClusterException _) {
             // The first server to offer it may have found its own file damaged.
-            return fetchFrom(holders(shard), hash);
+            return fetchFrom(holders(shard), hash, offset);
         }
     }
 
-    /** Returns once that server's copy of the shard has saved the chunk, which it keeps only while its state lists it. */
-    public void store(String server, int shard, byte[] content) {
-        ByteString request =
-                ByteString.copyFrom(Ints.toByteArray(shard)).concat(UnsafeByteOperations.unsafeWrap(content));
+    /** After the last piece, that server's copy of the shard has saved the chunk. It keeps it only while its state lists it. */
+    public void store(String server, int shard, HashCode hash, Chunks.Piece piece) {
+        ByteString request = new ChunkService.Place(shard, hash, piece.offset()).toBytes().concat(piece.content());
         var _ = Waiting.result(stores.call(server, request, PATIENCE));
     }
 
@@ -202,15 +214,13 @@ public final class ChunkTransfers implements AutoCloseable {
     }
 
     /** Tries the servers in their order. */
-    byte[] fetchFrom(List<String> servers, HashCode hash) {
+    Chunks.Piece fetchFrom(List<String> servers, HashCode hash, int offset) {
         ClusterException failure = Waiting.unavailable("no server that answers has the chunk " + hash);
         for (String server : servers) {
             try {
-                byte[] content = read(server, hash);
-                pace.acquire(Math.max(1, content.length));
-                if (ChunkStore.nameOf(content).equals(hash)) {
-                    return content;
-                }
+                ByteString content = read(server, new ChunkService.Place(ChunkService.ANY_SHARD, hash, offset));
+                pace.acquire(Math.max(1, content.size()));
+                return new Chunks.Piece(offset, content);
             } catch (ClusterException e) {
                 failure.addSuppressed(e);
             }
@@ -218,12 +228,11 @@ public final class ChunkTransfers implements AutoCloseable {
         throw failure;
     }
 
-    private byte[] read(String server, HashCode hash) {
+    private ByteString read(String server, ChunkService.Place place) {
         Semaphore window = windows.computeIfAbsent(server, _ -> new Semaphore(IN_FLIGHT_PER_SOURCE, true));
         window.acquireUninterruptibly();
         try {
-            return Waiting.result(reads.call(server, ByteString.copyFrom(hash.asBytes()), PATIENCE))
-                    .toByteArray();
+            return Waiting.result(reads.call(server, place.toBytes(), PATIENCE));
         } finally {
             window.release();
         }

@@ -2,6 +2,7 @@ package dev.tidelock.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.hash.HashCode;
 import dev.tidelock.replication.Chunks;
@@ -81,6 +82,21 @@ final class RunChunks implements Chunks {
     @Override
     public HashCode put(byte[] content) throws IOException {
         return store.put(content);
+    }
+
+    @Override
+    public void putPiece(HashCode hash, Piece piece) throws IOException {
+        store.putPiece(hash, piece);
+    }
+
+    @Override
+    public Piece readPiece(HashCode hash, int offset) throws IOException {
+        Supplier<byte[]> content = unwritten.get(hash);
+        if (content == null) {
+            return store.readPiece(hash, offset);
+        }
+        byte[] file = content.get();
+        return new Piece(offset, ByteString.copyFrom(file, offset, Math.min(PIECE_BYTES, file.length - offset)));
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.tidelock.replication.storage;
 
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.concurrent.locks.Lock;
+import com.google.common.util.concurrent.Striped;
+import com.google.common.hash.Hasher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
@@ -33,10 +37,13 @@ public final class ChunkStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkStore.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{64}");
     private static final String DRAFT = "draft-";
+    private static final int BLOCK_BYTES = 128 << 10;
 
     /** Shared, since a closed store may still be writing a draft beside its successor. */
     private static final AtomicLong DRAFTS = new AtomicLong();
 
+    private final long number = DRAFTS.incrementAndGet();
+    private final Striped<Lock> drafting = Striped.lock(64);
     private final Disk disk;
     private final Path directory;
 
@@ -88,11 +95,56 @@ public final class ChunkStore implements Closeable {
         return hash;
     }
 
+    /** See {@link Chunks#putPiece}. Pieces may be repeated. */
+    public void putPiece(HashCode hash, Chunks.Piece piece) throws IOException {
+        Path draft = directory.resolve(DRAFT + number + "-" + hash);
+        Lock lock = drafting.get(hash);
+        lock.lock();
+        try {
+            requireOpen();
+            if (!renew(hash)) {
+                extend(draft, hash, piece);
+            }
+        } finally {
+            try {
+                if (piece.last()) {
+                    disk.delete(draft);
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    private void extend(Path draft, HashCode hash, Chunks.Piece piece) throws IOException {
+        try (Disk.File file = disk.openToWrite(draft)) {
+            if (piece.offset() > file.size()) {
+                throw new IOException("an earlier piece of the chunk " + hash + " is missing");
+            }
+            file.write(piece.offset(), piece.content().asReadOnlyByteBuffer());
+            if (!piece.last()) {
+                return;
+            }
+            file.sync();
+        }
+        var _ = readVerified(draft, hash, 0, 0);
+        publish(draft, hash);
+    }
+
     /** A file that cannot be read, or is {@linkplain DamagedException damaged}, counts as absent until it is put or read. */
     public byte[] read(HashCode hash) throws IOException {
+        return read(hash, 0, Integer.MAX_VALUE);
+    }
+
+    /** All of the file is checked, as by {@link #read}. */
+    public Chunks.Piece readPiece(HashCode hash, int offset) throws IOException {
+        return new Chunks.Piece(offset, UnsafeByteOperations.unsafeWrap(read(hash, offset, Chunks.PIECE_BYTES)));
+    }
+
+    private byte[] read(HashCode hash, int offset, int mostBytes) throws IOException {
         if (contains(hash)) {
             try {
-                return readVerified(hash);
+                return readVerified(path(hash), hash, offset, mostBytes);
             } catch (IOException _) {
                 // A put or a sweep may have come between, so the verdict is left to the second attempt.
             }
@@ -100,7 +152,7 @@ public final class ChunkStore implements Closeable {
         synchronized (naming) {
             requireOpen();
             try {
-                byte[] content = readVerified(hash);
+                byte[] content = readVerified(path(hash), hash, offset, mostBytes);
                 add(hash);
                 return content;
             } catch (IOException e) {
@@ -124,18 +176,31 @@ public final class ChunkStore implements Closeable {
         return parts;
     }
 
-    private byte[] readVerified(HashCode hash) throws IOException {
-        Path path = path(hash);
+    private byte[] readVerified(Path path, HashCode hash, int offset, int mostBytes) throws IOException {
         if (disk.kind(path) == Disk.Kind.FILE) {
             try (Disk.File file = disk.openToRead(path)) {
-                byte[] content = new byte[Math.toIntExact(file.size())];
-                file.read(0, ByteBuffer.wrap(content));
-                if (nameOf(content).equals(hash)) {
+                long size = file.size();
+                long from = Math.min(offset, size);
+                byte[] content = new byte[(int) Math.min(mostBytes, size - from)];
+                Hasher hasher = Hashing.sha256().newHasher();
+                hashRange(file, 0, from, hasher);
+                file.read(from, ByteBuffer.wrap(content));
+                hashRange(file, from + content.length, size, hasher.putBytes(content));
+                if (hasher.hash().equals(hash)) {
                     return content;
                 }
             }
         }
         throw new DamagedException(path + " is missing or damaged");
+    }
+
+    private static void hashRange(Disk.File file, long from, long to, Hasher hasher) throws IOException {
+        byte[] block = new byte[(int) Math.min(BLOCK_BYTES, to - from)];
+        for (long position = from; position < to; position += block.length) {
+            int length = (int) Math.min(block.length, to - position);
+            file.read(position, ByteBuffer.wrap(block, 0, length));
+            hasher.putBytes(block, 0, length);
+        }
     }
 
     /** Returns whether the file is here. If so, it counts as put now. */

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import com.google.protobuf.ByteString;
+import dev.tidelock.replication.Chunks;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +40,31 @@ class ChunkStoreTest {
             assertThat(new ChunkStore(failing, FOLDER).read(hash)).isEqualTo(CONTENT);
             assertThat(failing.list(FOLDER)).hasSize(1);
         }
+    }
+
+    @Test
+    void aChunkIsPutAndReadInPiecesOnlyIfItIsWhole(@TempDir Path folder) throws IOException {
+        byte[] content = new byte[Chunks.PIECE_BYTES + 10];
+        HashCode hash = ChunkStore.nameOf(content);
+        var first = new Chunks.Piece(0, ByteString.copyFrom(content, 0, Chunks.PIECE_BYTES));
+        var last = new Chunks.Piece(first.end(), ByteString.copyFrom(new byte[10]));
+        ChunkStore store = new ChunkStore(Disk.LOCAL, folder);
+
+        assertThatThrownBy(() -> store.putPiece(hash, last)).hasMessageContaining("earlier piece");
+        store.putPiece(hash, first);
+        assertThatThrownBy(() -> store.putPiece(hash, new Chunks.Piece(first.end(), ByteString.EMPTY)))
+                .isInstanceOf(DamagedException.class);
+        assertThat(store.renew(hash)).isFalse();
+        for (Chunks.Piece piece : List.of(first, first, last, last, first)) {
+            store.putPiece(hash, piece);
+        }
+
+        assertThat(Disk.LOCAL.list(folder)).hasSize(1);
+        assertThat(store.readPiece(hash, 0)).isEqualTo(first);
+        assertThat(store.readPiece(hash, first.end())).isEqualTo(last);
+        content[0]++;
+        Files.write(folder.resolve(hash.toString()), content);
+        assertThatThrownBy(() -> store.readPiece(hash, first.end())).isInstanceOf(DamagedException.class);
     }
 
     @Test

@@ -118,7 +118,7 @@ public final class AdminApi implements AutoCloseable {
         return switch (method) {
             case "deploy" -> REQUEST_BYTES;
             case "restore-load" -> SMALL_REQUEST_BYTES + Restore.PIECE_BYTES / 3 * 4;
-            case "restore-store" -> SMALL_REQUEST_BYTES + Backup.BACKLOG_CHUNK_BYTES / 3 * 4;
+            case "restore-store" -> SMALL_REQUEST_BYTES + Backup.BACKLOG_PIECE_BYTES / 3 * 4;
             default -> SMALL_REQUEST_BYTES;
         };
     }
