@@ -5,7 +5,8 @@
 **Cause.** Frames mix connectors, and [each followed all such requests](lossy-passes-take-in-backlog.md) in the inbox.
 
 **Fix.** Frames wait for nothing. The inbox announces each such request to the engine, which keeps back only the messages to that connector (`HeldMessages`).
-The inbox's [service out of turn](large-put-at-lossy-stalls-frames.md) is gone. A connector's steps across shards now wait for the turn of its own large put, as its local ones do.
+The inbox's [service out of turn](large-put-at-lossy-stalls-frames.md) is gone. Without it, `large_put_starves_in_backlog` failed: an `inspect` waited for a large put's turn.
+So each batch now has the oldest task, whatever waits behind that.
 
 **Wrong guess.** The unit test then passed, and the first run on servers still took 6.9 s. About 300,000 closing takes each renewed a timer every 300 ms, and one turn
 ran them all. Those timers may be late, so they now have a queue of their own, of which a turn runs 4,096.

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class FairQueue<T> {
 
     private final NavigableSet<Place<T>> places =
             new TreeSet<>(Comparator.<Place<T>>comparingLong(Place::end).thenComparingLong(Place::number));
+    private final NavigableSet<Place<T>> byAge = new TreeSet<>(Comparator.comparingLong(Place::number));
     private final Map<Object, Place<T>> lastPlaces = new ConcurrentHashMap<>();
     private volatile @Nullable Object serving;
     private long servedBytes;
@@ -32,6 +34,7 @@ final class FairQueue<T> {
         Place<T> place = new Place<>(element, source, start, end, added++);
         lastEnd = Math.max(lastEnd, end);
         places.add(place);
+        byAge.add(place);
         if (source != null) {
             lastPlaces.put(source, place);
             mostSources = Math.max(mostSources, lastPlaces.size());
@@ -44,8 +47,21 @@ final class FairQueue<T> {
         if (places.isEmpty()) {
             return null;
         }
-        Place<T> place = places.removeFirst();
-        advance(place);
+        // The end of an element without a source may be that of one which has been served out of turn.
+        Place<T> first = byAge.first().source() == null ? byAge.first() : places.first();
+        advance(first);
+        return serve(first);
+    }
+
+    /** The result polls the element that is the oldest now, out of turn, or gives null if that has had its turn meanwhile. */
+    Supplier<@Nullable T> oldest() {
+        Place<T> oldest = byAge.isEmpty() ? null : byAge.first();
+        return () -> oldest != null && byAge.contains(oldest) ? serve(oldest) : null;
+    }
+
+    private T serve(Place<T> place) {
+        places.remove(place);
+        byAge.remove(place);
         if (places.isEmpty()) {
             servedBytes = Math.max(servedBytes, lastEnd);
             mostSources = 1;
@@ -81,6 +97,7 @@ final class FairQueue<T> {
 
     void clear() {
         places.clear();
+        byAge.clear();
         lastPlaces.clear();
     }
 }

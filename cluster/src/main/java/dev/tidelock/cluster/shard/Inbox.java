@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Tasks on their way to an engine's thread, measured in bytes. Any thread adds, and that one runs them.
  *
  * <p>They run in their order while they fit one batch. Past that they form a backlog, in which each connector's requests
- * get an equal share, as do the frames and the results of jobs. Any other task, such as an order to freeze a connector,
+ * get an equal share, as do the frames and the results of jobs, and each batch has the oldest task.
+ * Any other task, such as an order to freeze a connector,
  * still follows all that came before it. Requests whose absence can be a step's reason have a share of their own, so that no
  * flood at the connector's other ports keeps them from being saved. That connector's later requests follow them. So
  * do other shards' messages to it, which the engine {@linkplain Engine#expectRequest holds back}, since frames mix connectors.
@@ -138,9 +139,11 @@ final class Inbox {
             backlogBytes.addAndGet(task.bytes());
         }
         Supplier<@Nullable Task> tasks = inOrder ? this::nextArrival : backlog::poll;
+        // A large request's turn comes only when every other source has had as many bytes, and orders wait behind it.
+        Supplier<@Nullable Task> overdue = inOrder ? () -> null : backlog.oldest();
         int notFrames = 0;
         long taken = 0;
-        for (Task task; taken < Math.min(BATCH_BYTES, dueBytes) && (task = tasks.get()) != null; ) {
+        for (Task task; (task = (taken < Math.min(BATCH_BYTES, dueBytes) ? tasks : overdue).get()) != null; ) {
             if (task.sender() == Source.FRAMES) {
                 frameBytes.addAndGet(-task.bytes());
             } else {

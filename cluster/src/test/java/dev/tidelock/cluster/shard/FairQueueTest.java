@@ -25,4 +25,18 @@ class FairQueueTest {
 
         assertThat(served).contains("large");
     }
+
+    @Test
+    void anElementWithoutASourceWaitsForNoneThatWasServedOutOfTurn() {
+        var queue = new FairQueue<String>();
+        queue.add("large", 1000, "large", 0);
+        queue.add("small", 100, "earlier", 0);
+        queue.add(null, 0, "order", 0);
+        queue.add("small", 100, "later", 0);
+
+        assertThat(queue.oldest().get()).isEqualTo("large");
+
+        assertThat(queue.poll()).isEqualTo("earlier");
+        assertThat(queue.poll()).isEqualTo("order");
+    }
 }

@@ -93,6 +93,18 @@ class InboxTest {
     }
 
     @Test
+    void anOrderDoesNotWaitForTheTurnOfALargeRequestThatItFollows() {
+        inbox.addRequest(port("large"), 1 << 20, note("large put"));
+        inbox.add(0, note("order"));
+        IntStream.range(0, 1000).forEach(task -> inbox.addRequest(port("busy" + task % 100), 100_000, _ -> {}));
+
+        inbox.runBatch(engine);
+        inbox.runBatch(engine);
+
+        assertThat(ran).containsExactly("large put", "order");
+    }
+
+    @Test
     void aFloodAtALossyHoldsBackNoOtherConnectorsFramesOrRequests() {
         IntStream.range(0, 80).forEach(_ -> inbox.addRequest(port("lossy"), 4 << 20, note("flood")));
         inbox.addFrame(100, note("frame"));
