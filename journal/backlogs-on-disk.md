@@ -70,6 +70,24 @@ The plan was to delete it. But a server whose heap is smaller than the one that 
 [that case](bugs/saved-puts-crash-smaller-heap.md) would have come back. Chunks that only one copy has could not be mended from another, either. So `Spill` remains for that, for
 overfull snapshots of earlier releases, and for the packed outcomes of small parts that have ended. Those reads still block a loop. `Bundling` is gone.
 
+A second attempt removed one of its uses. A leader now asks its followers for their heaps, and goes by the smallest (`small_follower_of_large_leader`). For a log that a larger heap
+has already written, no replacement was found. None of these was kept:
+
+| In place of `Spill` | Why not |
+|---|---|
+| The copy seals the excess by itself. | Later records refer to those items as loose, and copies would list different chunks. |
+| A limit on loose state that every heap can hold. | It is 36 MB, so a large server with a thousand buffers would seal tiny chunks. |
+| The part sleeps, or the server does not start. | Its items can be taken today. |
+| A light part is sealed after its undeploy, and packed only then. This one was written. | By reading, the packing could fall between the two exports of a later deploy, which would lose its clients' generations. |
+
+On a heap that has shrunk, the next leader seals buffers and kept takes, and its workers do those reads. Cells, saved puts and packed outcomes stay spilled, and are read on the shard's thread.
+
+### The lists still grow
+
+A chunk costs about 400 bytes of heap, so a shard on 256 MB heaps holds its writers back near 30 GB. By the same arithmetic that is 600 GB with 1.2 GB heaps, whose chunks have 4 MiB.
+Lists that are themselves chunks would end that. But sweeping, repair, scrubbing, moves and backups each keep all names in memory, and would have to stream them.
+A sweep would also have to stop while any list is unreadable. That was not built.
+
 ## Ages
 
 A time in each `Seal` would date only sealed items, and a time in each put would cost every put. `AgeWatch` instead looks at a busy buffer once a second, and logs a `Stamp`
@@ -119,4 +137,4 @@ A long buffer is a head in memory, chunks of about 1 to 4 MiB, and a tail in mem
 | Nothing is sealed or read for a client whose answers are piling up. | Those answers hold their items in the heap. |
 | An item that is seen at two looks, a second apart, is stamped with a time. | Ages cost a put nothing. |
 
-A copy may refuse no record, so one whose heap is smaller than its leader's keeps the excess values in scratch files (`Spill`). Only those are read on a loop.
+A copy may refuse no record, so one whose heap is smaller than its log's writer's keeps the excess values in scratch files (`Spill`). Only those are read on a loop.

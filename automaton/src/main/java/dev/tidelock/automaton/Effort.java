@@ -4,24 +4,24 @@ package dev.tidelock.automaton;
  * Counts the work of one call, and consults its patience now and then. A unit is a wire coloured, or a value handled.
  *
  * <p>A question may pause the call, which then keeps what it has parsed and computed. So between {@link #enter} and
- * {@link #leave}, small work asks nothing, and large work first waits for {@linkplain Patience#takeRoom room}.
+ * {@link #leave}, small work asks nothing, and large work first waits for {@linkplain Patience#takePermit a permit}.
  */
 public final class Effort {
     private static final int UNITS_BETWEEN_QUESTIONS = 1024;
-    private static final int UNITS_WITHOUT_ROOM = 16_384;
+    private static final int UNITS_WITHOUT_PERMIT = 16_384;
     public static final long NANOS_PER_UNIT = 30;
     private static final int BYTES_READ_PER_UNIT = 4;
     private static final int BYTES_COMPARED_PER_UNIT = 64;
 
-    /** A search may keep so much beyond its shelf. */
-    private static final long RESULT_BYTES_WITHOUT_SHELF = 2 << 20;
+    /** A search may keep so much beyond its reservation. */
+    private static final long RESULT_BYTES_WITHOUT_RESERVATION = 2 << 20;
 
     private Patience patience = Patience.ENDLESS;
     private long units;
     private int entered;
-    private boolean hasRoom;
+    private boolean hasPermit;
     private boolean searching;
-    private long shelfBytes;
+    private long reservationBytes;
 
     public void begin(Patience callers) {
         patience = callers;
@@ -46,19 +46,19 @@ public final class Effort {
         patience = Patience.ENDLESS;
     }
 
-    /** A search keeps so many bytes of results. While they are many, it needs a shelf. */
+    /** A search keeps so many bytes of results. While they are many, it needs a reservation. */
     public void keep(long resultBytes) {
-        if (searching && resultBytes > shelfBytes + RESULT_BYTES_WITHOUT_SHELF) {
-            // Whoever has the shelf needs the room.
-            if (hasRoom) {
-                hasRoom = false;
-                patience.returnRoom();
+        if (searching && resultBytes > reservationBytes + RESULT_BYTES_WITHOUT_RESERVATION) {
+            // Whoever has the reservation needs the permit.
+            if (hasPermit) {
+                hasPermit = false;
+                patience.returnPermit();
             }
-            patience.takeShelf(resultBytes);
-            shelfBytes = resultBytes;
-        } else if (shelfBytes > 0 && resultBytes <= RESULT_BYTES_WITHOUT_SHELF) {
-            patience.returnShelf();
-            shelfBytes = 0;
+            patience.reserveResults(resultBytes);
+            reservationBytes = resultBytes;
+        } else if (reservationBytes > 0 && resultBytes <= RESULT_BYTES_WITHOUT_RESERVATION) {
+            patience.releaseResults();
+            reservationBytes = 0;
         }
     }
 
@@ -69,21 +69,21 @@ public final class Effort {
     }
 
     public void leave() {
-        if (--entered == 0 && hasRoom) {
-            hasRoom = false;
-            patience.returnRoom();
+        if (--entered == 0 && hasPermit) {
+            hasPermit = false;
+            patience.returnPermit();
         }
     }
 
     /** To be called before the work, where that cannot be stopped half-way. */
     public void spend(long moreUnits) {
         units += moreUnits;
-        if (entered > 0 && !hasRoom) {
-            if (units < UNITS_WITHOUT_ROOM) {
+        if (entered > 0 && !hasPermit) {
+            if (units < UNITS_WITHOUT_PERMIT) {
                 return;
             }
-            patience.takeRoom();
-            hasRoom = true;
+            patience.takePermit();
+            hasPermit = true;
         }
         if (units >= UNITS_BETWEEN_QUESTIONS) {
             long aheadNanos = units * NANOS_PER_UNIT;

@@ -9,16 +9,16 @@ public interface Patience {
     boolean runsOut(long aheadNanos);
 
     /** The call is about to fill much memory with parsed items or computed values. It may have to wait for others. */
-    default void takeRoom() {}
+    default void takePermit() {}
 
-    /** Follows each {@link #takeRoom}, however the call ends. */
-    default void returnRoom() {}
+    /** Follows each {@link #takePermit}, however the call ends. */
+    default void returnPermit() {}
 
-    /** The call is about to keep so many bytes of computed values in all, perhaps for long. It may have to wait for others, and has no room. */
-    default void takeShelf(long bytes) {}
+    /** The call is about to keep so many bytes of computed values in all, perhaps for long. It may have to wait for others, and has no permit. */
+    default void reserveResults(long bytes) {}
 
-    /** Follows one {@link #takeShelf} or several, however the call ends. */
-    default void returnShelf() {}
+    /** Follows one {@link #reserveResults} or several, however the call ends. */
+    default void releaseResults() {}
 
     /** Ends a call whose patience has run out. It is an error because the CEL library absorbs exceptions. */
     final class RanOut extends Error {

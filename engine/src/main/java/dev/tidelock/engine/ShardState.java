@@ -43,10 +43,10 @@ public interface ShardState {
      * Starts an engine on a private copy of this state, which must include every record of earlier terms. The engine
      * runs ahead of the log, and is dropped, with its sessions, when the term ends.
      */
-    Engine lead(long term, long nowNanos, Quarters quarters);
+    Engine lead(long term, long nowNanos, PartMemory partMemory);
 
     default Engine lead(long term, long nowNanos) {
-        return lead(term, nowNanos, Quarters.ENDLESS);
+        return lead(term, nowNanos, PartMemory.ENDLESS);
     }
 
     /** Begins to read the backup that is to replace this state, which itself stays as it is. */

@@ -32,9 +32,9 @@ public final class Value {
     /** More than any number that an expression gives. */
     private static final int MOST_FIGURE_BYTES = 64;
 
-    private record Stowed(Supplier<ByteString> source) {}
+    private record Spilled(Supplier<ByteString> source) {}
 
-    /** An array of its own, a {@link ByteString}, or a {@link Stowed}. A thread that has yet to see it stowed is none the worse. */
+    /** An array of its own, a {@link ByteString}, or a {@link Spilled}. A thread that has yet to see it spilled is none the worse. */
     private Object content;
 
     private final boolean opaque;
@@ -94,7 +94,7 @@ public final class Value {
         if (now instanceof byte[] array) {
             return UnsafeByteOperations.unsafeWrap(array);
         }
-        return now instanceof Stowed stowed ? stowed.source().get() : (ByteString) now;
+        return now instanceof Spilled spilled ? spilled.source().get() : (ByteString) now;
     }
 
     /** The bytes, which must not be changed. They are not copied if it came from a client, a record or a frame, and is not large. */
@@ -120,13 +120,13 @@ public final class Value {
     }
 
     /** Lets go of the bytes. From now on they are fetched from the source each time. */
-    public void stow(Supplier<ByteString> source) {
-        content = new Stowed(source);
+    public void spill(Supplier<ByteString> source) {
+        content = new Spilled(source);
         decoded = null;
     }
 
-    public boolean isStowed() {
-        return content instanceof Stowed;
+    public boolean isSpilled() {
+        return content instanceof Spilled;
     }
 
     public boolean opaque() {

@@ -1,7 +1,7 @@
 package dev.tidelock.replication;
 
-import com.google.protobuf.ByteString;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

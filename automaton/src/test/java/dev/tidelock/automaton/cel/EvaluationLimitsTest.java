@@ -66,7 +66,7 @@ class EvaluationLimitsTest {
     }
 
     @Test
-    void anEvaluationIsPausedOnlyWhileItHasRoom() throws ExpressionException {
+    void anEvaluationIsPausedOnlyWhileItHasAPermit() throws ExpressionException {
         Value large = Value.json("{\"n\":1,\"list\":[" + "1,".repeat(100_000) + "1]}");
         assertThat(dealings("size(value.list) > 1", large)).containsExactly("take", "ask", "return");
         assertThat(dealings("value.n > 0", large)).containsExactly("take", "ask", "return");
@@ -77,7 +77,7 @@ class EvaluationLimitsTest {
     }
 
     @Test
-    void aSearchWithLargeResultsKeepsAShelfButNoRoom() throws ExpressionException {
+    void aSearchWithLargeResultsKeepsAReservationButNoPermit() throws ExpressionException {
         List<String> dealings = new ArrayList<>();
         Effort effort = new Effort();
         effort.beginSearch(recording(dealings));
@@ -89,7 +89,7 @@ class EvaluationLimitsTest {
         }
         effort.endSearch();
 
-        assertThat(dealings).containsExactly("shelve", "take", "ask", "return", "take", "ask", "return", "clear");
+        assertThat(dealings).containsExactly("reserve", "take", "ask", "return", "take", "ask", "return", "clear");
     }
 
     /** What an evaluation does with its patience, without repeats. */
@@ -112,22 +112,22 @@ class EvaluationLimitsTest {
             }
 
             @Override
-            public void takeRoom() {
+            public void takePermit() {
                 dealings.add("take");
             }
 
             @Override
-            public void returnRoom() {
+            public void returnPermit() {
                 dealings.add("return");
             }
 
             @Override
-            public void takeShelf(long bytes) {
-                dealings.add("shelve");
+            public void reserveResults(long bytes) {
+                dealings.add("reserve");
             }
 
             @Override
-            public void returnShelf() {
+            public void releaseResults() {
                 dealings.add("clear");
             }
         };

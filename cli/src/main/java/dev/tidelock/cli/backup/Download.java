@@ -1,6 +1,5 @@
 package dev.tidelock.cli.backup;
 
-import java.io.ByteArrayOutputStream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
@@ -8,6 +7,7 @@ import dev.tidelock.cli.Failure;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.cluster.api.Backup;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

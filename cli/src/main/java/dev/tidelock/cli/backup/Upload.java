@@ -1,6 +1,5 @@
 package dev.tidelock.cli.backup;
 
-import java.util.Arrays;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Backup;
@@ -8,6 +7,7 @@ import dev.tidelock.cluster.api.Restore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
@@ -123,8 +123,10 @@ public final class Upload {
     private int storeChunk(String server, int shard, String name) throws IOException {
         byte[] content = folder.chunk(name);
         for (int offset = 0; offset <= content.length; offset += Backup.BACKLOG_PIECE_BYTES) {
-            byte[] piece = Arrays.copyOfRange(content, offset, Math.min(content.length, offset + Backup.BACKLOG_PIECE_BYTES));
-            var request = new Restore.Store(server, shard, name, offset, Base64.getEncoder().encodeToString(piece));
+            byte[] piece =
+                    Arrays.copyOfRange(content, offset, Math.min(content.length, offset + Backup.BACKLOG_PIECE_BYTES));
+            var request = new Restore.Store(
+                    server, shard, name, offset, Base64.getEncoder().encodeToString(piece));
             var _ = admin.call("restore-store", request, Object.class);
         }
         progress.add(content.length);

@@ -1,8 +1,7 @@
 package dev.tidelock.cluster.admin;
 
-import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.replication.Chunks;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.BackupAdmin;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
@@ -15,6 +14,7 @@ import dev.tidelock.cluster.shard.Captures;
 import dev.tidelock.cluster.shard.ChunkTransfers;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Loads;
+import dev.tidelock.replication.Chunks;
 import java.time.Duration;
 import java.util.Base64;
 
@@ -38,7 +38,8 @@ record BackupDispatcher(AdminDispatcher desk, Calls calls, LeaderCalls leaders, 
     public Backup.Fetched fetch(Backup.Fetch request) {
         HashCode hash = requirePlace(request.chunk(), request.offset());
         Chunks.Piece piece = transfers.fetchPiece(request.shard(), hash, request.offset());
-        return new Backup.Fetched(Base64.getEncoder().encodeToString(piece.content().toByteArray()));
+        return new Backup.Fetched(
+                Base64.getEncoder().encodeToString(piece.content().toByteArray()));
     }
 
     private static HashCode requirePlace(String chunk, int offset) {

@@ -1,8 +1,8 @@
 package dev.tidelock.cluster.api;
 
-import dev.tidelock.replication.Chunks;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.replication.Chunks;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

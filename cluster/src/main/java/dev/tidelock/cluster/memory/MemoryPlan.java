@@ -122,13 +122,14 @@ public final class MemoryPlan {
         return () -> watched.remove(shards);
     }
 
-    /** For a shard whose most crowded server has so many copies and definitions. Its heap is taken to be as large as this one. */
-    public ShardShare shardShare(int copies, long mostDefinitionBytes) {
-        long queuesBytes = shareBytes(Use.QUEUES, mostDefinitionBytes);
+    /** For a shard whose most crowded server has so many copies and definitions, and whose smallest heap is of that size. */
+    public ShardShare shardShare(int copies, long mostDefinitionBytes, long leastHeapBytes) {
+        long queuesBytes = shareBytes(Use.QUEUES, mostDefinitionBytes, leastHeapBytes);
         long bytes = queuesBytes / Math.max(1, copies);
-        long stepBytes =
-                (heapBytes - Math.min(mostDefinitionBytes, Footprint.limit(heapBytes)) - LARGEST_EVALUATION_BYTES)
-                        / (1 + COPIES_OF_A_STEP * Math.max(Shard.COPIES, copies));
+        long stepBytes = (leastHeapBytes
+                        - Math.min(mostDefinitionBytes, Footprint.limit(leastHeapBytes))
+                        - LARGEST_EVALUATION_BYTES)
+                / (1 + COPIES_OF_A_STEP * Math.max(Shard.COPIES, copies));
         return new ShardShare(
                 Math.max(bytes / 2, bytes - lentBytes.getOrDefault(Use.QUEUES, 0L) / Math.max(1, copies)),
                 Math.max(stepBytes, bytes * 3 / 10),
@@ -159,7 +160,7 @@ public final class MemoryPlan {
     Spare spare() {
         Map<Use, Long> bytes = new EnumMap<>(Use.class);
         for (Use use : Use.values()) {
-            long shareBytes = shareBytes(use, definitionBytes);
+            long shareBytes = shareBytes(use);
             // A leader also holds requests and loaded items, which its copy does not show.
             long usedBytes = use == Use.QUEUES ? 2 * usedBytes(use) : usedBytes(use);
             bytes.put(use, Math.max(0, shareBytes - Math.max(usedBytes, shareBytes / use.keptPart)));
@@ -184,7 +185,7 @@ public final class MemoryPlan {
             double part = Math.min(1, (double) loanBytes / Math.max(1, bytes()));
             Map<Use, Long> lent = new EnumMap<>(Use.class);
             byUse.forEach((use, bytes) -> lent.put(use, (long) (bytes * part)));
-            long eighth = shareBytes(Use.QUEUES, definitionBytes) / 8;
+            long eighth = shareBytes(Use.QUEUES) / 8;
             long eighthsBefore = lentBytes.getOrDefault(Use.QUEUES, 0L) / eighth;
             lentBytes = lent;
             if (lent.getOrDefault(Use.QUEUES, 0L) / eighth != eighthsBefore) {
@@ -214,11 +215,15 @@ public final class MemoryPlan {
     }
 
     private long limitBytes(Use use) {
-        long shareBytes = shareBytes(use, definitionBytes);
+        long shareBytes = shareBytes(use);
         return Math.max(shareBytes / use.keptPart, shareBytes - lentBytes.getOrDefault(use, 0L));
     }
 
-    private long shareBytes(Use use, long besideDefinitionBytes) {
+    private long shareBytes(Use use) {
+        return shareBytes(use, definitionBytes, heapBytes);
+    }
+
+    private static long shareBytes(Use use, long besideDefinitionBytes, long heapBytes) {
         long restBytes = heapBytes
                 - Math.min(besideDefinitionBytes, Footprint.limit(heapBytes))
                 - Math.min(IDLE_SERVER_BYTES, heapBytes / 8);

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -17,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A buffer may keep what the fullest of the shard's disks {@linkplain DiskSpace#mostBufferBytes allows}. As the room shrinks, the
  *       largest buffer meets that first, and leaves the rest to smaller ones. No shard need know what another holds.
+ *   <li>The shard keeps in memory what fits the smallest of its servers' heaps, since followers hold what their leader does.
  *   <li>The parts of a connector with {@code --max-bytes} may each add an equal share of what is left of it.
  * </ul>
  */
@@ -37,7 +40,11 @@ public final class BacklogLimiter {
     /** Asks a server that runs a copy of this shard how many more bytes of backlogs its disk can take. */
     public static final Method<Integer, Long> ROOM = new Method<>("disk-room", Integer.class, Long.class);
 
-    private static final Method<Integer, Long> ALLOWANCE = new Method<>("disk-allowance", Integer.class, Long.class);
+    /** What one buffer may keep on a server's disk, and the size of its heap. */
+    private record Allowance(long bufferDiskBytes, long heapBytes) {}
+
+    private static final Method<Integer, Allowance> ALLOWANCE =
+            new Method<>("allowance", Integer.class, Allowance.class);
 
     private record Uses(List<BacklogUse> all) {}
 
@@ -48,7 +55,7 @@ public final class BacklogLimiter {
     private final Copy.Context context;
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
-    private final Map<String, Long> allowances = new ConcurrentHashMap<>();
+    private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
     private final Map<Integer, Uses> elsewhere = new ConcurrentHashMap<>();
 
     BacklogLimiter(Copy copy, EngineHost host, Copy.Context context) {
@@ -66,8 +73,8 @@ public final class BacklogLimiter {
         calls.serve(
                 ALLOWANCE,
                 shard -> isStopped(copies.get(shard))
-                        ? Long.MAX_VALUE
-                        : copies.space().mostBufferBytes());
+                        ? new Allowance(Long.MAX_VALUE, Long.MAX_VALUE)
+                        : new Allowance(copies.space().mostBufferBytes(), MemoryPlan.OF_PROCESS.heapBytes()));
         calls.serve(USES, shard -> usesAt(copies.requireHost(shard)));
     }
 
@@ -97,7 +104,9 @@ public final class BacklogLimiter {
 
     /** Returns the time until the next. */
     private Duration round() {
-        long bufferDiskBytes = leastAllowance();
+        askAllowances();
+        copy.fitHeap(least(Allowance::heapBytes));
+        long bufferDiskBytes = least(Allowance::bufferDiskBytes);
         Map<Long, Long> partBytes = new HashMap<>();
         Set<Integer> neighbours = new HashSet<>();
         for (BacklogUse use : usesAt(host).all()) {
@@ -113,7 +122,7 @@ public final class BacklogLimiter {
         return neighbours.isEmpty() ? life : Comparators.min(life, SHARE_EVERY);
     }
 
-    private long leastAllowance() {
+    private void askAllowances() {
         GroupStatus status = copy.group().status();
         allowances.keySet().retainAll(status.members());
         for (GroupStatus.Copy member : status.copies()) {
@@ -127,7 +136,10 @@ public final class BacklogLimiter {
                         }
                     });
         }
-        return allowances.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    }
+
+    private long least(ToLongFunction<Allowance> figure) {
+        return allowances.values().stream().mapToLong(figure).min().orElse(Long.MAX_VALUE);
     }
 
     private Set<Integer> otherShards(BacklogUse use) {

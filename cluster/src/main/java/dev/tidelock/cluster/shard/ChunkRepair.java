@@ -1,11 +1,11 @@
 package dev.tidelock.cluster.shard;
 
-import dev.tidelock.replication.Chunks;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -125,7 +125,8 @@ final class ChunkRepair {
     /** Another copy on this server may have it, or an operator may have put it back. */
     private boolean findHere(HashCode hash) {
         try {
-            return transfers.link(hash, chunks.files()) || chunks.files().readPiece(hash, 0).end() > 0;
+            return transfers.link(hash, chunks.files())
+                    || chunks.files().readPiece(hash, 0).end() > 0;
         } catch (IOException _) {
             return false;
         }

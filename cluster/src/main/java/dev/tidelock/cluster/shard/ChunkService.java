@@ -47,7 +47,11 @@ final class ChunkService {
         }
 
         ByteString toBytes() {
-            return ByteString.copyFrom(ByteBuffer.allocate(BYTES).put(hash.asBytes()).putInt(shard).putInt(offset).flip());
+            return ByteString.copyFrom(ByteBuffer.allocate(BYTES)
+                    .put(hash.asBytes())
+                    .putInt(shard)
+                    .putInt(offset)
+                    .flip());
         }
     }
 
@@ -91,7 +95,10 @@ final class ChunkService {
         return onWorker(() -> {
             for (Copy copy : copies.all()) {
                 if (copy.chunks().has(place.hash())) {
-                    return copy.chunks().files().readPiece(place.hash(), place.offset()).content();
+                    return copy.chunks()
+                            .files()
+                            .readPiece(place.hash(), place.offset())
+                            .content();
                 }
             }
             throw Waiting.unavailable("it lacks the chunk " + place.hash());

@@ -106,7 +106,8 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** After the last piece, that server's copy of the shard has saved the chunk. It keeps it only while its state lists it. */
     public void store(String server, int shard, HashCode hash, Chunks.Piece piece) {
-        ByteString request = new ChunkService.Place(shard, hash, piece.offset()).toBytes().concat(piece.content());
+        ByteString request =
+                new ChunkService.Place(shard, hash, piece.offset()).toBytes().concat(piece.content());
         var _ = Waiting.result(stores.call(server, request, PATIENCE));
     }
 

@@ -94,6 +94,8 @@ public final class Copy implements LocalCopy {
     /** The latest term in which this copy has let clients in. */
     private volatile long openTerm;
 
+    private volatile long leastHeapBytes = MemoryPlan.OF_PROCESS.heapBytes();
+
     private final EngineTerms terms = new EngineTerms();
 
     /** Evidence that the shard has lost records, and the version of the view when it was seen. */
@@ -112,8 +114,11 @@ public final class Copy implements LocalCopy {
                         shard,
                         terms,
                         feeds,
-                        new OverflowFiles(
-                                shard, context.folder(), () -> heapShare().bytes()),
+                        new SpillFiles(
+                                shard,
+                                context.folder(),
+                                () -> heapShare(MemoryPlan.OF_PROCESS.heapBytes())
+                                        .bytes()),
                         chunks);
     }
 
@@ -222,8 +227,16 @@ public final class Copy implements LocalCopy {
     void shareHeap() {
         EngineHost current = host();
         if (current != null) {
-            MemoryPlan.ShardShare share = heapShare();
+            MemoryPlan.ShardShare share = heapShare(leastHeapBytes);
             current.submit(0, engine -> limit(engine, share));
+        }
+    }
+
+    /** From the {@link BacklogLimiter}, with the smallest heap among the shard's servers. */
+    void fitHeap(long bytes) {
+        if (Math.min(bytes, MemoryPlan.OF_PROCESS.heapBytes()) != leastHeapBytes) {
+            leastHeapBytes = Math.min(bytes, MemoryPlan.OF_PROCESS.heapBytes());
+            shareHeap();
         }
     }
 
@@ -233,13 +246,14 @@ public final class Copy implements LocalCopy {
         engine.admin().limitMemory(share.bytes(), share.stepBytes());
     }
 
-    private MemoryPlan.ShardShare heapShare() {
+    private MemoryPlan.ShardShare heapShare(long heapBytes) {
         Catalog catalog = context.view().get();
         Multiset<String> copies = HashMultiset.create();
         catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
         return MemoryPlan.OF_PROCESS.shardShare(
                 catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES),
-                mostDefinitionBytes());
+                mostDefinitionBytes(),
+                heapBytes);
     }
 
     /** On any of the shard's servers. */
@@ -455,7 +469,7 @@ public final class Copy implements LocalCopy {
         @Override
         public synchronized void began(
                 long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
-            limit(engine, heapShare());
+            limit(engine, heapShare(leastHeapBytes));
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());

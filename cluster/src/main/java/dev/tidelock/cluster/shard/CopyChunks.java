@@ -142,7 +142,11 @@ final class CopyChunks implements ChunkSink {
             @Override
             public void write(List<Value> items, Consumer<Chunk> written, Runnable failed) {
                 boolean small = items.stream().mapToLong(Value::size).sum() <= Chunks.SMALL_BYTES;
-                start(small ? smallWriters : writers, () -> Chunk.of(files().put(ChunkFormat.encode(items)), items), written, failed);
+                start(
+                        small ? smallWriters : writers,
+                        () -> Chunk.of(files().put(ChunkFormat.encode(items)), items),
+                        written,
+                        failed);
             }
 
             @Override

@@ -17,19 +17,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs one engine's long jobs beside the loop. All engines' jobs share half of the cores, and the rooms for large
- * evaluations and the shelves for their results that the heap affords. A deployment gets one of each at most.
+ * Runs one engine's long jobs beside the loop. All engines' jobs share half of the cores, and the permits for large
+ * evaluations and the reservations for their results that the heap affords. A deployment gets one of each at most.
  */
 final class Jobs {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final Duration POLL = Duration.ofMillis(50);
 
-    static final int ROOM_COUNT = MemoryPlan.OF_PROCESS.largeEvaluations();
+    static final int PERMIT_COUNT = MemoryPlan.OF_PROCESS.largeEvaluations();
 
     private static final Semaphore CORES =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
-    private static final Semaphore ROOMS = new Semaphore(ROOM_COUNT, true);
+    private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
 
     private static final ThreadFactory THREADS =
             Thread.ofVirtual().name("engine-job").factory();
@@ -69,9 +69,9 @@ final class Jobs {
             slices.end();
         }
         // Or large results would pile up before an engine that is behind.
-        while (slices.shelfIsDue) {
+        while (slices.reservationIsDue) {
             if (Uninterruptibles.awaitUninterruptibly(takenIn, POLL) || ended.getAsBoolean()) {
-                slices.settleShelf();
+                slices.settleReservation();
             }
         }
     }
@@ -98,8 +98,8 @@ final class Jobs {
 
     private static final class Shares {
         final Share core = new Share(CORES);
-        final Share room = new Share(ROOMS);
-        final Semaphore shelf = new Semaphore(1, true);
+        final Share permit = new Share(PERMITS);
+        final Semaphore reservation = new Semaphore(1, true);
     }
 
     /** One job's time on a core. */
@@ -107,10 +107,10 @@ final class Jobs {
         private final Shares shares;
         private final WorkPool.Lease results = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.SEARCH, 0);
         private long endNanos;
-        private boolean hasShelf;
+        private boolean hasReservation;
 
-        /** A shelf goes back only if the job goes on, or once the engine has its result. */
-        private boolean shelfIsDue;
+        /** A reservation goes back only if the job goes on, or once the engine has its result. */
+        private boolean reservationIsDue;
 
         Slices(Shares shares) {
             this.shares = shares;
@@ -124,7 +124,7 @@ final class Jobs {
         @Override
         @SuppressWarnings("ThreadPriorityCheck") // Only this makes a busy virtual thread give up its carrier.
         public boolean runsOut(long aheadNanos) {
-            settleShelf();
+            settleReservation();
             if (EngineHost.nowNanos() >= endNanos) {
                 end();
                 Thread.yield();
@@ -133,43 +133,43 @@ final class Jobs {
             return ended.getAsBoolean();
         }
 
-        /** It waits without its core, which those who have the rooms need. */
+        /** It waits without its core, which those who have the permits need. */
         @Override
-        public void takeRoom() {
-            settleShelf();
+        public void takePermit() {
+            settleReservation();
             end();
-            shares.room.take();
+            shares.permit.take();
             begin();
         }
 
         @Override
-        public void returnRoom() {
-            shares.room.giveBack();
+        public void returnPermit() {
+            shares.permit.giveBack();
         }
 
         @Override
-        public void takeShelf(long bytes) {
-            settleShelf();
+        public void reserveResults(long bytes) {
+            settleReservation();
             end();
-            if (!hasShelf) {
-                shares.shelf.acquireUninterruptibly();
-                hasShelf = true;
+            if (!hasReservation) {
+                shares.reservation.acquireUninterruptibly();
+                hasReservation = true;
             }
             results.resize(bytes);
             begin();
         }
 
         @Override
-        public void returnShelf() {
-            shelfIsDue = true;
+        public void releaseResults() {
+            reservationIsDue = true;
         }
 
-        void settleShelf() {
-            if (shelfIsDue) {
-                shelfIsDue = false;
+        void settleReservation() {
+            if (reservationIsDue) {
+                reservationIsDue = false;
                 results.close();
-                hasShelf = false;
-                shares.shelf.release();
+                hasReservation = false;
+                shares.reservation.release();
             }
         }
 

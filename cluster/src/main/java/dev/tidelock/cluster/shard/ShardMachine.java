@@ -9,8 +9,8 @@ import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KnownRevisions;
-import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
@@ -90,7 +90,7 @@ final class ShardMachine implements StateMachine {
 
     private final Leading leading;
     private final Feeds feeds;
-    private final Overflow overflow;
+    private final SpillSpace spillSpace;
     private final CopyChunks chunks;
     private final Map<String, Long> fences = new HashMap<>();
     private final Backlog backlog = new Backlog();
@@ -109,17 +109,17 @@ final class ShardMachine implements StateMachine {
     private @Nullable Set<Chunk> listedChunks;
 
     private Load load = new Load();
-    private HeapQuarters quarters = new HeapQuarters();
+    private PooledPartMemory partMemory = new PooledPartMemory();
     private volatile boolean used;
     private volatile long installs;
     private volatile long appliedBytes;
 
-    ShardMachine(int shard, Leading leading, Feeds feeds, Overflow overflow, CopyChunks chunks) {
+    ShardMachine(int shard, Leading leading, Feeds feeds, SpillSpace spillSpace, CopyChunks chunks) {
         this.chunks = chunks;
-        this.overflow = overflow;
+        this.spillSpace = spillSpace;
         this.leading = leading;
         this.feeds = feeds;
-        state = CommittedState.empty(shard, overflow, chunks);
+        state = CommittedState.empty(shard, spillSpace, chunks);
     }
 
     static byte[] engineRecord(Turn turn) {
@@ -276,7 +276,7 @@ final class ShardMachine implements StateMachine {
         used = !fences.isEmpty();
         backlog.clear();
         load = new Load();
-        state = CommittedState.restore(snapshot, overflow, chunks);
+        state = CommittedState.restore(snapshot, spillSpace, chunks);
         if (!state.chunks().isEmpty()) {
             chunks.noteRestore();
         }
@@ -305,9 +305,9 @@ final class ShardMachine implements StateMachine {
         feeds.endAll();
         Queue<Turn> turns = new ConcurrentLinkedQueue<>();
         ownTurns = turns;
-        quarters.close();
-        quarters = new HeapQuarters();
-        Engine engine = current().lead(term, EngineHost.nowNanos(), quarters);
+        partMemory.close();
+        partMemory = new PooledPartMemory();
+        Engine engine = current().lead(term, EngineHost.nowNanos(), partMemory);
         vacantSinceNanos.ifPresent(engine::noteVacancy);
         leading.began(term, restartTerm, engine, fences, turn -> {
             byte[] record = engineRecord(turn);
@@ -327,7 +327,7 @@ final class ShardMachine implements StateMachine {
     public void steppedDown() {
         synchronized (this) {
             ownTurns = new ConcurrentLinkedQueue<>();
-            quarters.close();
+            partMemory.close();
         }
         leading.ended();
     }

@@ -40,7 +40,9 @@ class MemoryPlanTest {
     @Test
     void leadersGetLessWhileADeployHasBorrowedTheirRoom() {
         List<Long> shares = new ArrayList<>();
-        var _ = plan.watchShards(() -> 0, () -> shares.add(plan.shardShare(3, 0).bytes() / MEBIBYTE));
+        var _ = plan.watchShards(
+                () -> 0,
+                () -> shares.add(plan.shardShare(3, 0, plan.heapBytes()).bytes() / MEBIBYTE));
 
         assertThat(plan.work.run(Task.CHECK_DEPLOY, 120 * MEBIBYTE, () -> true)).isTrue();
         assertThat(shares).containsExactly(18L, 36L);
@@ -99,6 +101,9 @@ class MemoryPlanTest {
 
     @Test
     void aGibibyteAllowsTheLargestStep() {
-        assertThat(new MemoryPlan(1000 * MEBIBYTE).shardShare(3, 0).stepBytes()).isGreaterThan(Step.MOST_BYTES);
+        assertThat(new MemoryPlan(1000 * MEBIBYTE)
+                        .shardShare(3, 0, 1000 * MEBIBYTE)
+                        .stepBytes())
+                .isGreaterThan(Step.MOST_BYTES);
     }
 }

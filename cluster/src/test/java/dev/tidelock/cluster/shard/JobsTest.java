@@ -31,12 +31,12 @@ class JobsTest {
     }
 
     @Test
-    void aJobKeepsItsShelfUntilTheEngineHasItsResult() throws InterruptedException {
+    void aJobKeepsItsReservationUntilTheEngineHasItsResult() throws InterruptedException {
         BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
         Jobs jobs = new Jobs(() -> false, inbox::add);
         Consumer<Patience> large = patience -> {
-            patience.takeShelf(Step.MOST_BYTES);
-            patience.returnShelf();
+            patience.reserveResults(Step.MOST_BYTES);
+            patience.releaseResults();
         };
         jobs.start(1, new Job(large, new CountDownLatch(1)));
         jobs.start(1, new Job(large, new CountDownLatch(1)));
@@ -50,29 +50,29 @@ class JobsTest {
     }
 
     @Test
-    void longSearchesWithTheLargestResultsLeaveAShelfToOthers() {
+    void longSearchesWithTheLargestResultsLeaveAReservationToOthers() {
         Jobs jobs = new Jobs(() -> false, Runnable::run);
-        CountDownLatch shelved = new CountDownLatch(Jobs.ROOM_COUNT);
+        CountDownLatch reserved = new CountDownLatch(Jobs.PERMIT_COUNT);
         CountDownLatch smallFinished = new CountDownLatch(1);
-        CountDownLatch finished = new CountDownLatch(Jobs.ROOM_COUNT);
+        CountDownLatch finished = new CountDownLatch(Jobs.PERMIT_COUNT);
         Consumer<Patience> large = patience -> {
-            patience.takeShelf(Step.MOST_BYTES / 2);
-            patience.takeShelf(Step.MOST_BYTES);
-            shelved.countDown();
+            patience.reserveResults(Step.MOST_BYTES / 2);
+            patience.reserveResults(Step.MOST_BYTES);
+            reserved.countDown();
             while (smallFinished.getCount() > 0) {
                 var _ = patience.runsOut(0);
             }
-            patience.returnShelf();
+            patience.releaseResults();
         };
         Consumer<Patience> small = patience -> {
-            patience.takeShelf(4 << 20);
-            patience.returnShelf();
+            patience.reserveResults(4 << 20);
+            patience.releaseResults();
         };
         try {
-            for (int deployment = 1; deployment <= Jobs.ROOM_COUNT; deployment++) {
+            for (int deployment = 1; deployment <= Jobs.PERMIT_COUNT; deployment++) {
                 jobs.start(deployment, new Job(large, finished));
             }
-            assertThat(Uninterruptibles.awaitUninterruptibly(shelved, LIMIT)).isTrue();
+            assertThat(Uninterruptibles.awaitUninterruptibly(reserved, LIMIT)).isTrue();
             jobs.start(0, new Job(small, smallFinished));
             assertThat(Uninterruptibles.awaitUninterruptibly(finished, LIMIT)).isTrue();
         } finally {
@@ -81,23 +81,23 @@ class JobsTest {
     }
 
     @Test
-    void jobsWaitForRoomAndLeaveTheCoresToOthersMeanwhile() {
+    void jobsWaitForAPermitAndLeaveTheCoresToOthersMeanwhile() {
         Jobs jobs = new Jobs(() -> false, Runnable::run);
-        int count = Jobs.ROOM_COUNT + 8;
+        int count = Jobs.PERMIT_COUNT + 8;
         CountDownLatch started = new CountDownLatch(count);
         CountDownLatch smallFinished = new CountDownLatch(1);
         CountDownLatch finished = new CountDownLatch(count);
-        AtomicInteger inRooms = new AtomicInteger();
+        AtomicInteger withPermits = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();
         Consumer<Patience> large = patience -> {
             started.countDown();
-            patience.takeRoom();
-            most.accumulateAndGet(inRooms.incrementAndGet(), Math::max);
+            patience.takePermit();
+            most.accumulateAndGet(withPermits.incrementAndGet(), Math::max);
             while (smallFinished.getCount() > 0) {
                 var _ = patience.runsOut(0);
             }
-            inRooms.decrementAndGet();
-            patience.returnRoom();
+            withPermits.decrementAndGet();
+            patience.returnPermit();
         };
         try {
             for (int deployment = 0; deployment < count; deployment++) {
@@ -109,6 +109,6 @@ class JobsTest {
         } finally {
             smallFinished.countDown();
         }
-        assertThat(most.get()).isBetween(1, Jobs.ROOM_COUNT);
+        assertThat(most.get()).isBetween(1, Jobs.PERMIT_COUNT);
     }
 }

@@ -7,8 +7,8 @@ import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -46,8 +46,8 @@ class ShardMachineTest {
             .parts()
             .getFirst();
     private final List<byte[]> log = new ArrayList<>();
-    private final Server leader = new Server(Overflow.NONE);
-    private final Server follower = new Server(Overflow.NONE);
+    private final Server leader = new Server(SpillSpace.NONE);
+    private final Server follower = new Server(SpillSpace.NONE);
 
     ShardMachineTest() {
         leader.machine.becameLeader(1);
@@ -95,7 +95,7 @@ class ShardMachineTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCopyKeepsOnDiskWhatDoesNotFitItsHeap(boolean fromSnapshot, @TempDir Path folder) throws IOException {
-        Server small = new Server(new OverflowFiles(1, folder, () -> 100_000));
+        Server small = new Server(new SpillFiles(1, folder, () -> 100_000));
         List<Value> put = put(100, number -> "\"%10000d\"".formatted(number));
         if (fromSnapshot) {
             var snapshot = new ByteArrayOutputStream();
@@ -108,7 +108,7 @@ class ShardMachineTest {
         List<Value> items = small.itemsAsLeader();
 
         assertThat(items).isEqualTo(put);
-        assertThat(items.stream().filter(item -> !item.isStowed()).count()).isBetween(7L, 12L);
+        assertThat(items.stream().filter(item -> !item.isSpilled()).count()).isBetween(7L, 12L);
     }
 
     @Test
@@ -200,9 +200,9 @@ class ShardMachineTest {
         Engine engine;
         Function<Turn, byte[]> records;
 
-        Server(Overflow overflow) {
+        Server(SpillSpace spillSpace) {
             machine = new ShardMachine(
-                    part.shard(), this, new Feeds(() -> 0), overflow, new CopyChunks(_ -> new byte[0]));
+                    part.shard(), this, new Feeds(() -> 0), spillSpace, new CopyChunks(_ -> new byte[0]));
         }
 
         byte[] turn() {

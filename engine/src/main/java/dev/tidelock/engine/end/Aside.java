@@ -37,23 +37,23 @@ public final class Aside<T> implements Host.Job {
                 }
 
                 @Override
-                public void takeRoom() {
-                    hosts.takeRoom();
+                public void takePermit() {
+                    hosts.takePermit();
                 }
 
                 @Override
-                public void returnRoom() {
-                    hosts.returnRoom();
+                public void returnPermit() {
+                    hosts.returnPermit();
                 }
 
                 @Override
-                public void takeShelf(long bytes) {
-                    hosts.takeShelf(bytes);
+                public void reserveResults(long bytes) {
+                    hosts.reserveResults(bytes);
                 }
 
                 @Override
-                public void returnShelf() {
-                    hosts.returnShelf();
+                public void releaseResults() {
+                    hosts.releaseResults();
                 }
             });
         } catch (Patience.RanOut _) {

@@ -3,7 +3,7 @@ package dev.tidelock.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import dev.tidelock.engine.Quarters;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.CellEnd;
@@ -41,7 +41,7 @@ final class AssembledPart {
     final LivePart live;
     final PartStore store;
 
-    /** See {@link Quarters}. */
+    /** See {@link PartMemory}. */
     final boolean asleep;
 
     /** What it takes of the heap at least, if it had ended when it was built. It has no regions then. */
@@ -49,7 +49,7 @@ final class AssembledPart {
 
     final boolean ended;
 
-    private final Quarters quarters;
+    private final PartMemory partMemory;
     private final Map<Integer, AssembledRegion> regions = new LinkedHashMap<>();
     private final List<OwnEnd> ends = new ArrayList<>();
     private final Map<String, PortEnd> ports = new LinkedHashMap<>();
@@ -58,13 +58,13 @@ final class AssembledPart {
     private final Set<Integer> gone = new HashSet<>(0);
     private @Nullable Sampler sampler;
 
-    AssembledPart(LivePart live, Quarters quarters) {
+    AssembledPart(LivePart live, PartMemory partMemory) {
         this.live = live;
         this.store = live.store;
-        this.quarters = quarters;
+        this.partMemory = partMemory;
         this.ended = store.stage() == Stage.DISCARDED;
         this.endedBytes = ended ? Weight.ofEnded(store) : 0;
-        this.asleep = !ended && !quarters.admit(store.part());
+        this.asleep = !ended && !partMemory.admit(store.part());
         if (!asleep && !ended) {
             addRegions();
         }
@@ -260,7 +260,7 @@ final class AssembledPart {
 
     private void giveUpMemory() {
         live.account.close();
-        quarters.release(store.part());
+        partMemory.release(store.part());
     }
 
     private void addRegions() {

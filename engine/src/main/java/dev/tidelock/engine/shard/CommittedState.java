@@ -8,9 +8,9 @@ import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.KnownRevisions;
-import dev.tidelock.engine.Overflow;
-import dev.tidelock.engine.Quarters;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.store.BackupReader;
@@ -42,27 +42,27 @@ public final class CommittedState implements ShardState {
     }
 
     public static ShardState empty(int shard) {
-        return empty(shard, Overflow.NONE);
+        return empty(shard, SpillSpace.NONE);
     }
 
-    public static ShardState empty(int shard, Overflow overflow) {
-        return empty(shard, overflow, ChunkSink.NONE);
+    public static ShardState empty(int shard, SpillSpace spillSpace) {
+        return empty(shard, spillSpace, ChunkSink.NONE);
     }
 
-    public static ShardState empty(int shard, Overflow overflow, ChunkSink sink) {
-        return new CommittedState(new Store(shard), new Spill(overflow), sink);
+    public static ShardState empty(int shard, SpillSpace spillSpace, ChunkSink sink) {
+        return new CommittedState(new Store(shard), new Spill(spillSpace), sink);
     }
 
     public static ShardState restore(InputStream snapshot) throws IOException {
-        return restore(snapshot, Overflow.NONE);
+        return restore(snapshot, SpillSpace.NONE);
     }
 
-    public static ShardState restore(InputStream snapshot, Overflow overflow) throws IOException {
-        return restore(snapshot, overflow, ChunkSink.NONE);
+    public static ShardState restore(InputStream snapshot, SpillSpace spillSpace) throws IOException {
+        return restore(snapshot, spillSpace, ChunkSink.NONE);
     }
 
-    public static ShardState restore(InputStream snapshot, Overflow overflow, ChunkSink sink) throws IOException {
-        Spill spill = new Spill(overflow);
+    public static ShardState restore(InputStream snapshot, SpillSpace spillSpace, ChunkSink sink) throws IOException {
+        Spill spill = new Spill(spillSpace);
         return new CommittedState(Store.readFrom(snapshot, spill, sink), spill, sink);
     }
 
@@ -165,7 +165,7 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
-    public Engine lead(long term, long nowNanos, Quarters quarters) {
-        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, quarters);
+    public Engine lead(long term, long nowNanos, PartMemory partMemory) {
+        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, partMemory);
     }
 }

@@ -6,8 +6,8 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.Problem;
-import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.link.Links;
@@ -30,8 +30,8 @@ final class Leader implements Engine {
     private final Parts parts;
     private final Context context;
 
-    Leader(Store store, long term, long nowNanos, Quarters quarters) {
-        parts = new Parts(store, term, nowNanos, quarters);
+    Leader(Store store, long term, long nowNanos, PartMemory partMemory) {
+        parts = new Parts(store, term, nowNanos, partMemory);
         context = parts.context;
     }
 

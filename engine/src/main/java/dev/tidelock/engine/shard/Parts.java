@@ -13,9 +13,9 @@ import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Portion;
-import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
@@ -72,15 +72,15 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     final Context context;
     final HeldMessages held = new HeldMessages();
     private final Budget budget;
-    private final Quarters quarters;
+    private final PartMemory partMemory;
     private final Arrivals arrivals;
     private final Moves moves;
     private final ParkedSessions parked;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
 
-    Parts(Store store, long term, long nowNanos, Quarters quarters) {
-        this.quarters = quarters;
+    Parts(Store store, long term, long nowNanos, PartMemory partMemory) {
+        this.partMemory = partMemory;
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
         arrivals = new Arrivals(context.journal, this::start);
@@ -539,7 +539,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     private AssembledPart add(PartStore store) {
-        AssembledPart part = new AssembledPart(new LivePart(context, budget, store), quarters);
+        AssembledPart part = new AssembledPart(new LivePart(context, budget, store), partMemory);
         budget.countEnded(part.endedBytes);
         parts.put(part.live.deployment(), part);
         byConnector

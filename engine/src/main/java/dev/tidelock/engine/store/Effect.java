@@ -51,7 +51,7 @@ public sealed interface Effect {
             this(kind, name, items, new Value(state, true), chunks);
         }
 
-        /** It may have to be read from the {@link dev.tidelock.engine.Overflow}. */
+        /** It may have to be read from the {@link dev.tidelock.engine.SpillSpace}. */
         public ByteString state() {
             return packed.bytes();
         }

@@ -1,12 +1,12 @@
 package dev.tidelock.engine.store;
 
 import com.google.common.collect.Sets;
-import dev.tidelock.engine.Overflow;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Moves a store's values to the {@link Overflow} when the heap has too many. It counts them only when that could be so. */
+/** Moves a store's values to the {@link SpillSpace} when the heap has too many. It counts them only when that could be so. */
 public final class Spill {
     /** A smaller value would take as much heap afterwards. */
     private static final int SMALLEST_BYTES = 32;
@@ -14,13 +14,13 @@ public final class Spill {
     /** No budget counts the values of parts that have ended, so they get only this part of the limit. */
     private static final int ENDED_SHARE = 8;
 
-    private final Overflow overflow;
+    private final SpillSpace spillSpace;
     private long roomBytes;
     private long countedBytes;
     private boolean failed;
 
-    public Spill(Overflow overflow) {
-        this.overflow = overflow;
+    public Spill(SpillSpace spillSpace) {
+        this.spillSpace = spillSpace;
     }
 
     /** The store has applied a record of this size. */
@@ -29,25 +29,25 @@ public final class Spill {
         if (roomBytes >= 0) {
             return;
         }
-        long limitBytes = overflow.limitBytes();
+        long limitBytes = spillSpace.limitBytes();
         long leastRoomBytes = limitBytes / 4;
         failed = false;
         countedBytes = 0;
-        forEachInHeap(store, true, value -> keepOrStow(value, limitBytes / ENDED_SHARE));
+        forEachInHeap(store, true, value -> keepOrSpill(value, limitBytes / ENDED_SHARE));
         long endedBytes = countedBytes;
         forEachInHeap(store, false, value -> countedBytes += value.size());
         if (countedBytes > limitBytes) {
             countedBytes = endedBytes;
-            forEachInHeap(store, false, value -> keepOrStow(value, limitBytes - leastRoomBytes));
+            forEachInHeap(store, false, value -> keepOrSpill(value, limitBytes - leastRoomBytes));
         }
         roomBytes = Math.max(leastRoomBytes, limitBytes - countedBytes);
     }
 
-    private void keepOrStow(Value value, long mostBytes) {
+    private void keepOrSpill(Value value, long mostBytes) {
         if (!failed && countedBytes + value.size() > mostBytes) {
-            var stowed = overflow.stow(value.bytes());
-            if (stowed != null) {
-                value.stow(stowed);
+            var spilled = spillSpace.spill(value.bytes());
+            if (spilled != null) {
+                value.spill(spilled);
                 return;
             }
             failed = true;
@@ -58,7 +58,7 @@ public final class Spill {
     private static void forEachInHeap(Store store, boolean ended, Consumer<Value> work) {
         Set<Value> seen = Sets.newIdentityHashSet();
         Consumer<Value> once = value -> {
-            if (value.size() >= SMALLEST_BYTES && !value.isStowed() && (!value.isShared() || seen.add(value))) {
+            if (value.size() >= SMALLEST_BYTES && !value.isSpilled() && (!value.isShared() || seen.add(value))) {
                 work.accept(value);
             }
         };

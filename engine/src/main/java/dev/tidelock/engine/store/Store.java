@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
-import dev.tidelock.engine.Overflow;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.InputStream;
@@ -160,7 +160,7 @@ public final class Store {
     }
 
     public static Store readFrom(InputStream stream) throws IOException {
-        return readFrom(stream, new Spill(Overflow.NONE), ChunkSink.NONE);
+        return readFrom(stream, new Spill(SpillSpace.NONE), ChunkSink.NONE);
     }
 
     public static Store readFrom(InputStream stream, Spill spill, ChunkSink sink) throws IOException {

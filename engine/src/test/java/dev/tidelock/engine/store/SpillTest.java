@@ -3,7 +3,7 @@ package dev.tidelock.engine.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.engine.Overflow;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -16,14 +16,14 @@ class SpillTest {
     private static final int BYTES = 10_000;
 
     private final Store store = new Store(0);
-    private final Spill spill = new Spill(new Overflow() {
+    private final Spill spill = new Spill(new SpillSpace() {
         @Override
         public long limitBytes() {
             return 8 * BYTES;
         }
 
         @Override
-        public Supplier<ByteString> stow(ByteString bytes) {
+        public Supplier<ByteString> spill(ByteString bytes) {
             return () -> bytes;
         }
     });
@@ -35,8 +35,8 @@ class SpillTest {
 
         spill.review(store, 26 * BYTES);
 
-        assertThat(ended).filteredOn(kept -> !kept.packed().isStowed()).hasSize(1);
-        assertThat(running).noneMatch(kept -> kept.packed().isStowed());
+        assertThat(ended).filteredOn(kept -> !kept.packed().isSpilled()).hasSize(1);
+        assertThat(running).noneMatch(kept -> kept.packed().isSpilled());
         assertThat(ended).allMatch(kept -> kept.state().size() == BYTES);
     }
 
@@ -54,7 +54,7 @@ class SpillTest {
 
         spill.review(waiting, 20 * BYTES);
 
-        assertThat(values).filteredOn(value -> !value.isStowed()).hasSizeLessThanOrEqualTo(8);
+        assertThat(values).filteredOn(value -> !value.isSpilled()).hasSizeLessThanOrEqualTo(8);
         assertThat(values).allMatch(value -> value.bytes().size() == BYTES);
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
-import dev.tidelock.engine.Overflow;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ class StoredFormatsTest {
     @ParameterizedTest
     @MethodSource("versions")
     void aStoredSnapshotHasItsState(int version) throws IOException {
-        Store store = Store.readFrom(sample(version, "snapshot").newInput(), new Spill(Overflow.NONE), (_, _) -> {});
+        Store store = Store.readFrom(sample(version, "snapshot").newInput(), new Spill(SpillSpace.NONE), (_, _) -> {});
         assertThat(store.shard()).isEqualTo(Samples.SHARD);
         assertThat(store.stepLimit()).isEqualTo(1 << 20);
         assertThat(store.parts()).hasSize(1);
@@ -56,7 +56,7 @@ class StoredFormatsTest {
     @Test
     void aStoredBundleBecomesAChunk() throws IOException {
         Map<Chunk, List<Value>> files = new HashMap<>();
-        Store store = Store.readFrom(sample(4, "snapshot").newInput(), new Spill(Overflow.NONE), files::put)
+        Store store = Store.readFrom(sample(4, "snapshot").newInput(), new Spill(SpillSpace.NONE), files::put)
                 .copy();
         Ledger ledger = store.part(2).ends().get(1).ledger(9);
         OutcomeChunk sealed = ((Effect.AppendOutcomes) ledger.find(7)).outcomes();

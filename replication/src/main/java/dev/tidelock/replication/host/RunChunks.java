@@ -2,9 +2,8 @@ package dev.tidelock.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.storage.ChunkStore;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -54,7 +54,9 @@ final class RunChunks implements Chunks {
         private final AtomicInteger waiting = new AtomicInteger();
 
         Writers(int count) {
-            executors = Stream.generate(run.setting.environment.workers()).limit(count).toList();
+            executors = Stream.generate(run.setting.environment.workers())
+                    .limit(count)
+                    .toList();
         }
 
         boolean areBehind() {

@@ -1,15 +1,14 @@
 package dev.tidelock.replication.storage;
 
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.concurrent.locks.Lock;
-import com.google.common.util.concurrent.Striped;
-import com.google.common.hash.Hasher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Striped;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.replication.Chunks;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

@@ -1,8 +1,8 @@
 package dev.tidelock.sim.cluster;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.shard.CommittedState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +70,7 @@ final class Restorer {
 
     private void restore(Capture capture) {
         try {
-            ShardState.Loader loader = CommittedState.empty(capture.shard().id, Overflow.NONE, world.chunks)
+            ShardState.Loader loader = CommittedState.empty(capture.shard().id, SpillSpace.NONE, world.chunks)
                     .load();
             for (ByteString rest = capture.state(); !rest.isEmpty(); ) {
                 int bytes = 1 + random.nextInt(Math.min(rest.size(), LARGEST_PIECE_BYTES));

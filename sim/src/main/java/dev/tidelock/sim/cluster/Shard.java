@@ -3,8 +3,8 @@ package dev.tidelock.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.engine.Overflow;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.engine.store.Store;
@@ -33,7 +33,7 @@ final class Shard {
         this.id = id;
         this.world = world;
         this.random = random;
-        this.committed = CommittedState.empty(id, Overflow.NONE, world.chunks);
+        this.committed = CommittedState.empty(id, SpillSpace.NONE, world.chunks);
         elect();
     }
 
@@ -104,7 +104,7 @@ final class Shard {
     private void elect() {
         if (random.nextBoolean()) {
             try {
-                committed = CommittedState.restore(snapshot().newInput(), Overflow.NONE, world.chunks);
+                committed = CommittedState.restore(snapshot().newInput(), SpillSpace.NONE, world.chunks);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

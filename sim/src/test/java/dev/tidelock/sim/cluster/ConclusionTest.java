@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Operation;
@@ -22,7 +22,7 @@ class ConclusionTest {
     private static final int PUTS = 4;
     private static final int MOMENTS = 40;
 
-    private static final Quarters FULL = new Quarters() {
+    private static final PartMemory FULL = new PartMemory() {
         @Override
         public boolean admit(Part part) {
             return false;
@@ -144,7 +144,7 @@ class ConclusionTest {
         if (fault == Fault.CUT_OFF) {
             cluster.host(victim).delayed = true;
         } else {
-            cluster.quarters = FULL;
+            cluster.partMemory = FULL;
             cluster.elect(victim);
         }
 

@@ -7,8 +7,8 @@ import com.sun.management.ThreadMXBean;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.Problem;
-import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.Turn;
@@ -74,7 +74,7 @@ final class EngineBenchmark {
     private EngineBenchmark(Plan plan) {
         for (Part part : plan.parts()) {
             ShardState own = CommittedState.empty(part.shard());
-            Engine engine = own.lead(1, 0, Quarters.ENDLESS);
+            Engine engine = own.lead(1, 0, PartMemory.ENDLESS);
             engine.admin().install(part, List.of(), () -> {});
             shards.put(part.shard(), new Copies(engine, own, CommittedState.empty(part.shard())));
         }

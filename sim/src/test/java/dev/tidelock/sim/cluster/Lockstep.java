@@ -8,9 +8,9 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.Overflow;
-import dev.tidelock.engine.Quarters;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Connector;
@@ -40,7 +40,7 @@ final class Lockstep {
     private final Map<Integer, Host> hosts = new TreeMap<>();
 
     /** For the terms to come. */
-    Quarters quarters = Quarters.ENDLESS;
+    PartMemory partMemory = PartMemory.ENDLESS;
 
     final ChunkFiles chunks = new ChunkFiles();
 
@@ -108,7 +108,7 @@ final class Lockstep {
         private Host(int shard) {
             this.shard = shard;
             this.log = requireNonNull(logs.get(shard));
-            this.engine = log.lead(++terms, nowNanos(), quarters);
+            this.engine = log.lead(++terms, nowNanos(), partMemory);
             engine.attach(machine);
         }
 
@@ -211,7 +211,7 @@ final class Lockstep {
         this.plan = plan;
         this.portShards = new TreeMap<>(plan.portShards());
         for (Part part : plan.parts()) {
-            logs.put(part.shard(), CommittedState.empty(part.shard(), Overflow.NONE, chunks));
+            logs.put(part.shard(), CommittedState.empty(part.shard(), SpillSpace.NONE, chunks));
             elect(part.shard());
             host(part.shard()).engine.admin().install(asStored.apply(part), List.of(), () -> {});
         }
@@ -235,7 +235,7 @@ final class Lockstep {
 
     /** Starts a shard that runs nothing. */
     Host addShard(int shard) {
-        logs.put(shard, CommittedState.empty(shard, Overflow.NONE, chunks));
+        logs.put(shard, CommittedState.empty(shard, SpillSpace.NONE, chunks));
         elect(shard);
         return host(shard);
     }
@@ -373,7 +373,7 @@ final class Lockstep {
 
     /** Starts a new term on that snapshot, however old it is. */
     void restore(int shard, ByteString snapshot) throws IOException {
-        logs.put(shard, CommittedState.restore(snapshot.newInput(), Overflow.NONE, chunks));
+        logs.put(shard, CommittedState.restore(snapshot.newInput(), SpillSpace.NONE, chunks));
         elect(shard);
     }
 

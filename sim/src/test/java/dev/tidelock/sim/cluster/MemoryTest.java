@@ -13,8 +13,8 @@ import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.engine.Quarters;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
@@ -151,7 +151,7 @@ class MemoryTest {
     void aPartThatDoesNotFitSleepsWithItsItemsAndCanBeFrozenAndCounted() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
         fill(cluster, "in", 2);
-        cluster.quarters = new Quarters() {
+        cluster.partMemory = new PartMemory() {
             @Override
             public boolean admit(Part part) {
                 return false;
@@ -173,7 +173,7 @@ class MemoryTest {
 
         admin.freeze(deployment, false, () -> {});
         cluster.run(50);
-        cluster.quarters = Quarters.ENDLESS;
+        cluster.partMemory = PartMemory.ENDLESS;
         cluster.elect(0);
         drain(cluster, "out", 2);
     }

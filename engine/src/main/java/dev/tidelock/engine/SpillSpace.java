@@ -5,18 +5,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a copy keeps the values that do not fit its heap. A copy may refuse no record, and its leader may have had a larger
- * heap, or been of a release that counted less.
+ * Where a copy keeps the values that do not fit its heap. A copy may refuse no record, and its log may come from a larger
+ * heap, or from a release that counted less.
  */
-public interface Overflow {
-    Overflow NONE = new Overflow() {
+public interface SpillSpace {
+    SpillSpace NONE = new SpillSpace() {
         @Override
         public long limitBytes() {
             return Long.MAX_VALUE;
         }
 
         @Override
-        public @Nullable Supplier<ByteString> stow(ByteString bytes) {
+        public @Nullable Supplier<ByteString> spill(ByteString bytes) {
             return null;
         }
     };
@@ -26,5 +26,5 @@ public interface Overflow {
 
     /** Returns how any thread gets the bytes back, or null if they cannot be kept. */
     @Nullable
-    Supplier<ByteString> stow(ByteString bytes);
+    Supplier<ByteString> spill(ByteString bytes);
 }

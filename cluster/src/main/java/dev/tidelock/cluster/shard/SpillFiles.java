@@ -3,7 +3,7 @@ package dev.tidelock.cluster.shard;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.tidelock.engine.Overflow;
+import dev.tidelock.engine.SpillSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -17,11 +17,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one copy's overflow in files without names. They are no part of what is saved, since a start makes them again from the
- * log. The collector closes one, and so frees its space, once no value refers to it. One thread at a time may stow.
+ * Keeps one copy's spilled values in files without names. They are no part of what is saved, since a start makes them again from the
+ * log. The collector closes one, and so frees its space, once no value refers to it. One thread at a time may spill.
  */
-final class OverflowFiles implements Overflow {
-    private static final Logger LOG = LoggerFactory.getLogger(OverflowFiles.class);
+final class SpillFiles implements SpillSpace {
+    private static final Logger LOG = LoggerFactory.getLogger(SpillFiles.class);
     private static final long FILE_BYTES = 64 << 20;
 
     private final int shard;
@@ -34,9 +34,9 @@ final class OverflowFiles implements Overflow {
 
     private long latestBytes;
 
-    OverflowFiles(int shard, Path folder, LongSupplier limitBytes) {
+    SpillFiles(int shard, Path folder, LongSupplier limitBytes) {
         this.shard = shard;
-        this.path = folder.resolve("overflow-" + shard + ".tmp");
+        this.path = folder.resolve("spillSpace-" + shard + ".tmp");
         this.limitBytes = limitBytes;
     }
 
@@ -46,19 +46,19 @@ final class OverflowFiles implements Overflow {
     }
 
     @Override
-    public @Nullable Supplier<ByteString> stow(ByteString bytes) {
+    public @Nullable Supplier<ByteString> spill(ByteString bytes) {
         byte[] content = bytes.toByteArray();
         try {
             RandomAccessFile file = fileWithRoom();
-            Stowed stowed = new Stowed(file, latestBytes, content.length, checksum(content));
-            stowed.write(content);
+            Spilled spilled = new Spilled(file, latestBytes, content.length, checksum(content));
+            spilled.write(content);
             latestBytes += content.length;
             if (warnings.tryAcquire()) {
                 LOG.warn(
                         "Shard {} holds more than fits this server's heap, so some of its items are kept on disk",
                         shard);
             }
-            return stowed;
+            return spilled;
         } catch (IOException e) {
             latest = null;
             LOG.warn(
@@ -88,7 +88,7 @@ final class OverflowFiles implements Overflow {
         return (int) crc.getValue();
     }
 
-    record Stowed(RandomAccessFile file, long offset, int size, int crc) implements Supplier<ByteString> {
+    record Spilled(RandomAccessFile file, long offset, int size, int crc) implements Supplier<ByteString> {
         private void write(byte[] content) throws IOException {
             synchronized (file) {
                 file.seek(offset);

@@ -9,10 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class HeapQuartersTest {
+class PooledPartMemoryTest {
     private final SharedPool pool = new SharedPool(() -> 8 << 20);
-    private final HeapQuarters first = new HeapQuarters(pool);
-    private final HeapQuarters second = new HeapQuarters(pool);
+    private final PooledPartMemory first = new PooledPartMemory(pool);
+    private final PooledPartMemory second = new PooledPartMemory(pool);
 
     @Test
     void aServersLeadersShareTheRoomUntilAPartOrATermEnds() {

@@ -3,7 +3,7 @@ package dev.tidelock.cluster.shard;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.SharedPool;
-import dev.tidelock.engine.Quarters;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.model.Part;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Counts the parts that one leader builds in its term towards {@link MemoryPlan#builtParts}, for its {@link ShardMachine}.
  */
-final class HeapQuarters implements Quarters {
-    private static final Logger LOG = LoggerFactory.getLogger(HeapQuarters.class);
+final class PooledPartMemory implements PartMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(PooledPartMemory.class);
     /** Such a part runs even if others have taken everything. */
     private static final long SMALL_BYTES = 1 << 20;
 
@@ -22,11 +22,11 @@ final class HeapQuarters implements Quarters {
     private final Map<Long, SharedPool.Claim> byDeployment = new HashMap<>();
     private boolean closed;
 
-    HeapQuarters() {
+    PooledPartMemory() {
         this(MemoryPlan.OF_PROCESS.builtParts);
     }
 
-    HeapQuarters(SharedPool pool) {
+    PooledPartMemory(SharedPool pool) {
         this.pool = pool;
     }
 

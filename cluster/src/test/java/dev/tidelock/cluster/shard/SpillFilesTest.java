@@ -11,15 +11,15 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class OverflowFilesTest {
+class SpillFilesTest {
     private static final ByteString FIRST = ByteString.copyFromUtf8("first");
     private static final ByteString SECOND = ByteString.copyFromUtf8("second");
 
     @Test
     void aDamagedValueIsNeverGivenOut(@TempDir Path folder) throws IOException {
-        var files = new OverflowFiles(1, folder, () -> 0);
-        var first = (OverflowFiles.Stowed) requireNonNull(files.stow(FIRST));
-        var second = requireNonNull(files.stow(SECOND));
+        var files = new SpillFiles(1, folder, () -> 0);
+        var first = (SpillFiles.Spilled) requireNonNull(files.spill(FIRST));
+        var second = requireNonNull(files.spill(SECOND));
         assertThat(first.get()).isEqualTo(FIRST);
         assertThat(folder).isEmptyDirectory();
 
@@ -32,7 +32,7 @@ class OverflowFilesTest {
 
     @Test
     void aValueThatCannotBeWrittenStaysInTheHeap(@TempDir Path folder) {
-        assertThat(new OverflowFiles(1, folder.resolve("missing"), () -> 0).stow(FIRST))
+        assertThat(new SpillFiles(1, folder.resolve("missing"), () -> 0).spill(FIRST))
                 .isNull();
     }
 }

@@ -6,8 +6,8 @@ import dev.tidelock.model.Part;
  * The heap in which a leader builds its parts' regions. A part that is not let in <i>sleeps</i> for the term: it keeps what it
  * holds and obeys orders, so it can be undeployed, but it has no ports and fires nothing.
  */
-public interface Quarters {
-    Quarters ENDLESS = new Quarters() {
+public interface PartMemory {
+    PartMemory ENDLESS = new PartMemory() {
         @Override
         public boolean admit(Part part) {
             return true;
