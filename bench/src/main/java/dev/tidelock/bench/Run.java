@@ -77,6 +77,8 @@ final class Run {
             long openingNanos = System.nanoTime();
             open(members, results, status);
             options.say(String.format(Locale.ROOT, "opened them in %.1f s", (System.nanoTime() - openingNanos) / 1e9));
+            // The clients last for the whole run, and its first collections would each stop them all to copy them.
+            System.gc();
             Timeline timeline = drive(members, results, history);
             options.say("draining");
             all(Actor::drain);
