@@ -105,6 +105,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [The baseline](baseline.md): the commit against which speed is measured.
 - [Where the time went after the baseline](speed.md): the first profiles.
 - [One loop for sockets, Raft and the engine](one-loop.md): no thread hops for a put.
+- [Crowds of clients](crowds.md): 12,000 clients whose messages each carry little.
 - [One loop on a machine with cores to spare](one-machine.md): when a server needs more threads.
 - [When a shard takes a turn](pacing.md): few records, without a fixed tick.
 - [Batching before the machine is full](pressure.md): holding p99 on small machines.

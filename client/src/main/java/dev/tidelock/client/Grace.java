@@ -19,10 +19,6 @@ final class Grace {
         leftTicks = grantedTicks;
     }
 
-    boolean isAdvised() {
-        return advisedTicks > 0;
-    }
-
     int leftTicks() {
         return leftTicks;
     }

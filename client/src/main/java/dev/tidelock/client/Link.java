@@ -83,7 +83,7 @@ final class Link {
     private static final int FIRST_BYTES_TICKS = Loop.ticks(1_000);
 
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
-    /** With this many outcomes in that time, it stands by. The load so bounds such connections, whatever the clients. */
+    /** With this many outcomes in that time, it stands by at both other copies. */
     private static final int BUSY_OUTCOMES = 200;
 
     private static final int FIRST_STRAY_TICKS = Loop.ticks(1_000);
@@ -112,6 +112,9 @@ final class Link {
     private int standbyInTicks = STANDBY_TICKS + ThreadLocalRandom.current().nextInt(STANDBY_TICKS);
     private int outcomes;
     private boolean everOpened;
+    /** Whether the last server that advised on pings wanted them rarer. */
+    private boolean crowded;
+
     private boolean stopped;
     private int searchTicks;
     private int rounds;
@@ -145,7 +148,7 @@ final class Link {
     }
 
     boolean isCrowded() {
-        return current != null && current.grace.isAdvised();
+        return crowded;
     }
 
     void send(Request request) {
@@ -240,8 +243,13 @@ final class Link {
         if (--standbyInTicks > 0) {
             return;
         }
-        if (outcomes >= BUSY_OUTCOMES || feed != null) {
-            copies.stream().filter(copy -> !copy.equals(stream.address)).forEach(servers::standBy);
+        boolean busy = outcomes >= BUSY_OUTCOMES || feed != null;
+        if (busy || (crowded && outcomes > 0)) {
+            // A crowd would take a second to shake hands with the next leader, which is mostly the first of these.
+            copies.stream()
+                    .filter(copy -> !copy.equals(stream.address))
+                    .limit(busy ? copies.size() : 1)
+                    .forEach(servers::standBy);
         }
         standbyInTicks = STANDBY_TICKS;
         outcomes = 0;
@@ -335,11 +343,16 @@ final class Link {
         ask(address);
     }
 
-    /** One connection at a time. With thousands of clients, making them is most of a failover's work. */
+    /**
+     * One connection at a time. With thousands of clients, making them is most of a failover's work, so one of a crowd also waits for
+     * the answer there.
+     */
     private boolean isDialling() {
         return attempts.values().stream()
-                .anyMatch(
-                        other -> !other.accepted && other.quietTicks < DIAL_TICKS && !other.address.equals(lostLeader));
+                .anyMatch(other -> other.quietTicks < DIAL_TICKS
+                        && (crowded
+                                ? !servers.isTroubled(other.address)
+                                : !other.accepted && !other.address.equals(lostLeader)));
     }
 
     private void askOneOf(List<String> addresses, int start) {
@@ -495,7 +508,9 @@ final class Link {
                 endSearch();
             }
             if (response.getPingAfterMs() > 0) {
-                grace.advise(Loop.ticks(response.getPingAfterMs()) - PING_TICKS);
+                int graceTicks = Loop.ticks(response.getPingAfterMs()) - PING_TICKS;
+                grace.advise(graceTicks);
+                crowded = graceTicks > 0;
             }
             grace.heard(quietTicks >= PING_TICKS);
             quietTicks = 0;

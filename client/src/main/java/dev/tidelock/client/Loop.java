@@ -4,9 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -17,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +37,10 @@ final class Loop {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int THREADS =
             Integer.getInteger("tidelock.client.threads", Math.min(CORES, Math.max(8, Math.min(16, CORES * 3 / 8))));
+    private static final int CROWD_PER_THREAD = 150;
+    private static final AtomicInteger ALL_TICKERS = new AtomicInteger();
     private static final EventLoopGroup GROUP = new MultiThreadIoEventLoopGroup(
-            THREADS,
-            new DefaultThreadFactory(THREAD_NAME, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            THREADS, new DefaultThreadFactory(THREAD_NAME, true), Coalescing.handlers(Loop::isCrowded));
     private static final Map<EventLoop, Loop> LOOPS = new ConcurrentHashMap<>();
 
     private final EventLoop executor;
@@ -60,6 +59,10 @@ final class Loop {
 
     static Loop next() {
         return LOOPS.computeIfAbsent(GROUP.next(), Loop::new);
+    }
+
+    private static boolean isCrowded() {
+        return ALL_TICKERS.get() > CROWD_PER_THREAD * THREADS;
     }
 
     static void refuseToBlock() {
@@ -87,12 +90,14 @@ final class Loop {
     }
 
     void tickerStarted() {
+        ALL_TICKERS.incrementAndGet();
         if (tickers++ == 0) {
             ticking = executor.scheduleWithFixedDelay(this::advance, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     void tickerStopped() {
+        ALL_TICKERS.decrementAndGet();
         if (--tickers == 0 && ticking != null) {
             ticking.cancel(false);
             wheel.forEach(Queue::clear);

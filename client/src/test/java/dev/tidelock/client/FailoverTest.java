@@ -181,6 +181,21 @@ class FailoverTest extends ClientFixture {
     }
 
     @Test
+    void oneOfACrowdHasAConnectionReadyToTheLikelierSuccessorAlone() throws InterruptedException {
+        cluster.advisePingsAfter(1_000);
+        try (Tidelock direct = Tidelock.connect(cluster.addresses().get(0))) {
+            PortWriter writer = direct.writer("queue/in");
+            for (int i = 0; i < 100 && cluster.connectionsAccepted(1) == 0; i++) {
+                writer.put(item(i));
+                writer.saveDone().join();
+                Thread.sleep(100);
+            }
+        }
+        assertThat(cluster.connectionsAccepted(1)).isOne();
+        assertThat(cluster.connectionsAccepted(2)).isZero();
+    }
+
+    @Test
     void anUnknownPutIsSettledByRepeatingIt() {
         PortWriter writer = connection.writer("queue/in");
         cluster.loseAnswers();

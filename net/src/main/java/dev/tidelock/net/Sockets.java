@@ -28,8 +28,8 @@ public final class Sockets {
 
     private Sockets() {}
 
-    public static EventLoopGroup newThreads(ThreadFactory factory) {
-        return new MultiThreadIoEventLoopGroup(THREADS, factory, handlers());
+    public static EventLoopGroup newThreads(ThreadFactory factory, IoHandlerFactory handlers) {
+        return new MultiThreadIoEventLoopGroup(THREADS, factory, handlers);
     }
 
     static IoHandlerFactory handlers() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidelock.client.Coalescing;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.net.Sockets;
@@ -198,7 +199,7 @@ class ForwardingTest {
     @Test
     void aRequestThatComesTogetherWithItsCloseIsNeverSent() throws Exception {
         assumeTrue(Epoll.isAvailable());
-        EventLoopGroup threads = Sockets.newThreads(Thread.ofPlatform().factory());
+        EventLoopGroup threads = Sockets.newThreads(Thread.ofPlatform().factory(), Coalescing.handlers(() -> false));
         try {
             URI address = URI.create(entry.self().http());
             Channel corked = new Bootstrap()

@@ -244,6 +244,11 @@ class PortStreamTest {
                 streams.getFirst().send(Request.newBuilder().setPing(true));
                 assertThat(streams.getFirst().nextOfAnyKind().getPingAfterMs()).isEqualTo(advice);
             }
+            while (streams.size() < 500) {
+                streams.add(open("orders/out"));
+            }
+            streams.getLast().send(Request.newBuilder());
+            assertThat(streams.getLast().nextOfAnyKind().getPingAfterMs()).isEqualTo(250);
         } finally {
             streams.forEach(RawStream::close);
         }

@@ -27,6 +27,8 @@ final class Turns {
 
     private record Appended(Turn turn, int bytes, long atNanos) {}
 
+    private record Gathering(Runnable action, long dueNanos) {}
+
     private final Engine engine;
     private final long term;
     private final Function<Turn, byte[]> records;
@@ -36,9 +38,8 @@ final class Turns {
     private final Group.Completion onOutcome;
     private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterBatch = new ArrayDeque<>();
-    private final Queue<Runnable> afterGathering = new ArrayDeque<>();
+    private final Queue<Gathering> afterGathering = new ArrayDeque<>();
     private final Pacing pacing = new Pacing(Pressure::now);
-    private long gatheredAtNanos = Long.MAX_VALUE;
     private int uncommittedRecords;
     private long uncommittedBytes;
     private long fastestCommitNanos = Long.MAX_VALUE;
@@ -74,8 +75,12 @@ final class Turns {
     }
 
     void afterGathering(Runnable action) {
-        afterGathering.add(action);
-        gatheredAtNanos = Math.min(gatheredAtNanos, nowNanos() + gatheringNanos());
+        afterGathering.add(new Gathering(action, nowNanos() + gatheringNanos()));
+    }
+
+    private long gatheredAtNanos() {
+        Gathering first = afterGathering.peek();
+        return first == null ? Long.MAX_VALUE : first.dueNanos();
     }
 
     long requestGapNanos() {
@@ -118,7 +123,7 @@ final class Turns {
     /** When {@link #take} or {@link #answer} is next due. */
     long dueNanos() {
         long turnNanos = isBehind() ? 0 : Math.max(allowedNanos(), wantedNanos());
-        return hasRoom() ? Math.min(gatheredAtNanos, turnNanos) : gatheredAtNanos;
+        return hasRoom() ? Math.min(gatheredAtNanos(), turnNanos) : gatheredAtNanos();
     }
 
     void take(Appender group) {
@@ -167,9 +172,11 @@ final class Turns {
             appended.turn().onCommit();
         }
         runAll(afterBatch);
-        if (gatheredAtNanos <= nowNanos()) {
-            gatheredAtNanos = Long.MAX_VALUE;
-            runAll(afterGathering);
+        if (gatheredAtNanos() <= nowNanos()) {
+            // Those that are nearly due go along. If all did, puts' answers would queue behind a thousand readers'.
+            for (long dueNanos = nowNanos() + gatheringNanos() / 8; gatheredAtNanos() <= dueNanos; ) {
+                afterGathering.remove().action().run();
+            }
         }
         stirred |= any;
         return any;

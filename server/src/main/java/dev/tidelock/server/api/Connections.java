@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +38,11 @@ public final class Connections extends ChannelInboundHandlerAdapter {
 
     private static final long FEWEST_SPARE_FILES = 384;
     private static final long SMALLEST_LIMIT = 64;
+    private static final int MANY = 600;
 
     private final SharedPool memory;
     private final SharedPool files;
+    private final AtomicInteger open = new AtomicInteger();
     private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
 
     public Connections(SharedPool memory, LongSupplier mostFiles) {
@@ -64,12 +67,19 @@ public final class Connections extends ChannelInboundHandlerAdapter {
                 claim.awaitClient();
                 var _ = channel.closeFuture().addListener(_ -> claim.release());
             }
+            open.incrementAndGet();
+            var _ = channel.closeFuture().addListener(_ -> open.decrementAndGet());
             context.fireChannelRead(channel);
         } else {
             warn();
             file.release();
             channel.unsafe().closeForcibly();
         }
+    }
+
+    /** Whether they are a crowd, whose messages each carry little. This takes no lock. */
+    boolean areMany() {
+        return open.get() > MANY;
     }
 
     /** An idle connection has no whole request, so closing it costs its client only a new one. This takes no lock. */

@@ -1,6 +1,7 @@
 package dev.tidelock.server.api;
 
 import com.google.common.collect.ImmutableList;
+import dev.tidelock.client.Coalescing;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.ServerLoop;
@@ -21,7 +22,10 @@ public final class Network implements AutoCloseable {
 
     public Network(ServerLoop loop) {
         this.loop = loop;
-        threads = loop.hasSpareCores() ? Sockets.newThreads(new DefaultThreadFactory("tidelock-api")) : loop;
+        threads = loop.hasSpareCores()
+                ? Sockets.newThreads(
+                        new DefaultThreadFactory("tidelock-api"), Coalescing.handlers(connections::areMany))
+                : loop;
         each = ImmutableList.copyOf(threads);
         liveness = new Liveness(loop.wakingClock());
     }

@@ -13,7 +13,14 @@ final class PingAdvice {
     /** A client must still notice silence, and move, within the 2 s of a failover. */
     private static final int LONGEST_MILLIS = 1_000;
 
+    private static final int CROWD = 500;
+
     private int toldMillis = FIRST_MILLIS;
+
+    /** Whether the client has yet to hear that it is one of a crowd. A busy one never pings, but fails over differently. */
+    boolean isNews(long streams) {
+        return toldMillis == FIRST_MILLIS && streams >= CROWD;
+    }
 
     /** For {@code ping_after_ms}, on a server with so many streams: 0 if the client knows it already. */
     int next(long streams) {

@@ -242,10 +242,11 @@ final class PortStream extends ServerCall.Listener<Request> {
             shard.checkIn();
         }
         backpressure.count(batch);
-        if (ping || !batch.rejected().isEmpty()) {
+        boolean advises = ping || (!batch.request().hasOpen() && pingAdvice.isNews(metrics.openStreams()));
+        if (advises || !batch.rejected().isEmpty()) {
             send(Response.newBuilder()
                     .addAllNotCompleted(batch.rejected())
-                    .setPingAfterMs(ping ? pingAdvice.next(metrics.openStreams()) : 0)
+                    .setPingAfterMs(advises ? pingAdvice.next(metrics.openStreams()) : 0)
                     .build());
         }
         backpressure.readAfter(batch, shard);

@@ -22,6 +22,9 @@ final class Answers implements Caller {
     /** A reader's answers wait only while it has this many takes left for each of them. */
     private static final int SPARE_TAKES_PER_ANSWER = 4;
 
+    /** In a crowd, a reader counts as in full flow with answers this many times as far apart. */
+    private static final int SLOWER_IN_A_CROWD = 4;
+
     private final Leadership leadership;
     private final Metrics.Outcomes outcomes;
     /** What {@code opened} says of the cluster. */
@@ -32,6 +35,7 @@ final class Answers implements Caller {
 
     private final Consumer<PortResponse> sink;
     private final BooleanSupplier congested;
+    private final BooleanSupplier crowded;
     private final Runnable flush = this::flush;
 
     private Completions completions = new Completions();
@@ -61,7 +65,9 @@ final class Answers implements Caller {
             Opened venue,
             long mask,
             Consumer<PortResponse> sink,
-            BooleanSupplier congested) {
+            BooleanSupplier congested,
+            BooleanSupplier crowded) {
+        this.crowded = crowded;
         this.congested = congested;
         this.leadership = leadership;
         this.outcomes = outcomes;
@@ -216,7 +222,8 @@ final class Answers implements Caller {
         return !urgent
                 && responseBytes < Completions.GATHERED_BYTES
                 && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * completions.count()
-                && System.nanoTime() - sentAtNanos < leadership.gatheringNanos();
+                && System.nanoTime() - sentAtNanos
+                        < leadership.gatheringNanos() * (crowded.getAsBoolean() ? SLOWER_IN_A_CROWD : 1);
     }
 
     private void send() {

@@ -25,6 +25,9 @@ public final class ShardSession {
     /** More responses than this between the shard's thread and the network's mean that the latter is behind. */
     private static final int MOST_IN_TRANSIT = 8;
 
+    /** With more streams than this, a server's messages cost more than its steps. */
+    private static final int CROWD = 400;
+
     private final AtomicInteger inTransit = new AtomicInteger();
     private final Ports ports;
     private final PortClient client;
@@ -72,7 +75,8 @@ public final class ShardSession {
                         .build(),
                 Handshake.mask(client.open(), ports.clusterId()),
                 this::handOver,
-                () -> clientIsBehind || inTransit.get() > MOST_IN_TRANSIT);
+                () -> clientIsBehind || inTransit.get() > MOST_IN_TRANSIT,
+                () -> ports.metrics().openStreams() > CROWD);
     }
 
     /** Says whether responses wait for the client to take in earlier ones. */
