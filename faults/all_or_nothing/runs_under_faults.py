@@ -4,6 +4,7 @@
 Streams send bursts. At any seq they cancel, time out, say done, recall, hang up, send a value that is no JSON, or
 repeat with another value. Meanwhile servers fail, and connectors are moved and changed. One backlog drains from disk.
 With `--old`, the cluster begins on that release's bin/tidelock, and is killed and upgraded halfway.
+With `--batches`, every second client sends batches over HTTP instead.
 """
 
 import json
@@ -14,9 +15,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from http.client import HTTPException
 from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 from harness import cluster as library
 from harness.cluster import Cluster, Json, Verdict, background, now, options, require, run, say, until
@@ -170,6 +174,48 @@ class Client:
             self._settled += 1
 
 
+class BatchClient(Client):
+    """Each batch begins among settled or released operations, and goes on to new ones."""
+
+    def work(self) -> None:
+        while not self.is_over():
+            time.sleep(0.05)
+            if self._random.random() < 0.2:
+                self._done = self._random.randint(self._done, self._settled)
+            if not self.ending and not self.idle and self._settled == self._last:
+                self._last += self._random.randint(1, 300)
+            if seqs := range(max(1, self._settled + 1 - self._random.randrange(100)), self._last + 1):
+                self._send(seqs)
+
+    def _send(self, seqs: range) -> None:
+        body: Json = {"port": self.port, "client": self.name, "seq": seqs[0], "done": self._done}
+        if self.writes:
+            body["values"] = [json.loads(self._item(seq, OWN)) for seq in seqs]
+        else:
+            body["count"] = len(seqs)
+        body["timeoutMs"] = self._random.choice([0, 5, 50, 500, 2000])
+        request = Request(f"{self._random.choice(self._cluster.servers).http}/v1/{'put' if self.writes else 'take'}")
+        try:
+            with urlopen(request, json.dumps(body).encode(), self._random.choice([0.03, 5, 5, 5])) as reply:
+                entries = json.load(reply)["outcomes"]
+        except HTTPError as error:
+            if error.code not in (429, 503) and not (error.code == 410 and seqs[-1] <= self._done):
+                self.wrongs.append(f"{self.port}: {seqs} got {error.code} {error.read()!r}")
+            return
+        except (OSError, HTTPException):
+            return
+        if (reply.status == 200) != all(entry.get("outcome") == "completed" for entry in entries):
+            self.wrongs.append(f"{self.port}: {seqs} got {reply.status}")
+        for seq, entry in zip(seqs, entries, strict=True):
+            if entry["seq"] != seq or ("error" in entry and seq > self._done):
+                self.wrongs.append(f"{self.port}: {seq} got {entry}")
+            elif entry.get("outcome") == "refused":
+                self._note(seq, REFUSED)
+            elif entry.get("outcome") == "completed":
+                item = self._item(seq, OWN) if self.writes else json.dumps(entry["value"]).encode()
+                self._note(seq, Outcome(int(entry["step"], 16), item))
+
+
 def completed_at(clients: list[Client], chosen: Callable[[Client], bool]) -> list[Outcome]:
     return [outcome for client in clients if chosen(client) for outcome in client.completed()]
 
@@ -222,16 +268,17 @@ def disturb(c: Cluster, seconds: float) -> None:
 
 
 def case() -> Verdict:
-    given = options(seed=1, seconds=60, old="")
+    given = options(seed=1, seconds=60, old="", batches=False)
     random.seed(given.seed)
     this_release = library.TIDELOCK
     library.TIDELOCK = Path(given.old or this_release).absolute()
     with Cluster(heap="512m", faults=True) as c:
-        clients = []
+        clients: list[Client] = []
         for name, shape in SHAPES.items():
             c.deploy(name, shape.body, json.dumps(placement(shape.sites)))
             for number, port in enumerate(shape.clients.split()):
-                clients.append(Client(c, f"{name}/{port}", f"c{number}", random.random()))
+                kind = BatchClient if given.batches and (len(clients) + given.seed) % 2 else Client
+                clients.append(kind(c, f"{name}/{port}", f"c{number}", random.random()))
         workers = [background(client.work) for client in clients]
         disturb(c, given.seconds / 2)
         library.TIDELOCK = this_release

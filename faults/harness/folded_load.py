@@ -28,6 +28,10 @@ SHAPES = {
         { sync(pool[1], out[1][j]) | j : <1..9> } { sync(pool[2], out[2][j]) | j : <1..2> } }""",
     "routed": f"""(in, {OUTS}) {{ xrouter(in, way[1..2]) sync(way[1], pool[1]) sync(way[2], group[2])
         sync(pool[1], out[1][1]) sync(pool[1], out[1][2]) xrouter(group[2], out[2][1..2]) }}""",
+    "relayed": f"(in, {OUTS}) {{ sync(in, pool[1]) sync(pool[1], pool[2]) {POOLED} }}",
+    "gathered": f"""({INS}, idle[1..30], out) {{ sync(group[2], group[1]) sync(group[1], out)
+        {{ sync(idle[j], group[2]) | j : <1..30> }}
+        {{ {{ {CHECK}(in[i][j], group[i]) | j : <1..2> }} | i : <1..2> }} }}""",
     "leaky": f"({INS}, out, tap) {{ {MERGED} {JOINED} sync(hub, out) lossy(hub, tap) }}",
     "ranked": f"({INS}, in, out) {{ {MERGED} {JOINED} prioritymerger(in, hub, out) }}",
     "crossed": f"({INS}, {OUTS}) {{ {MERGED} {JOINED} {POOLED} sync(hub, pool[1]) sync(hub, pool[2]) }}",
@@ -41,13 +45,13 @@ def rules(sites: str) -> list[Json]:
     """The sites are those of the two groups, and of the hub."""
     names = "in[{}]*", "out[{}]*", "mid[{}]*", "group[{}]", "pool[{}]"
     groups = [{"nodes": n.format(i + 1), "site": sites[i]} for i in (0, 1) for n in names]
-    return [*groups, {"nodes": "*", "site": sites[2]}]
+    return [*groups, {"nodes": "idle[*]", "site": sites[1]}, {"nodes": "*", "site": sites[2]}]
 
 
 def placement(name: str, sites: str) -> list[Json]:
     def used(pattern: str) -> bool:
         stem, _, group = pattern.partition("[")
-        return not group or any(f"{stem}[{index}" in SHAPES[name] for index in (group[:2], "i]", "1..2]"))
+        return not group or any(f"{stem}[{index}" in SHAPES[name] for index in (group[:2], "i]", "j]", "1..2]"))
 
     return [rule for rule in rules(sites) if used(rule["nodes"])]
 
@@ -56,7 +60,8 @@ def deploy(c: Cluster, name: str) -> list[str]:
     source = c.file(f"{name}.treo", IMPORTS + name + SHAPES[name])
     placed = c.file(f"{name}.yaml", json.dumps(placement(name, "".join(random.sample("abc", 3)))))
     report = json.loads(c.cli("deploy", source, "--placement", placed, "--json").check().out)
-    return [f"{name}/{port['name']}" for port in report["ports"] if port["name"] != "dead-letter"]
+    ports = [port["name"] for port in report["ports"]]
+    return [f"{name}/{port}" for port in ports if not port.startswith(("dead-letter", "idle"))]
 
 
 def item(name: str) -> Json:
@@ -137,8 +142,9 @@ def audit(name: str, lines: list[Json]) -> list[str]:
             takes[line["value"]["id"]].append(line)
     outs = sorted({line["port"].partition("/")[2] for line in lines if line["op"] == "take"})
     ways = {"routed": [outs[:2], outs[2:3], outs[3:]], "leaky": [outs, outs[:1]]}.get(name, [outs])
+    filtered = CHECK in SHAPES[name]
     for put in (line for line in settled.values() if line["op"] == "put"):
-        value, filtered, completed = put["value"], name in ("sifted", "stored"), put["outcome"] == "completed"
+        value, completed = put["value"], put["outcome"] == "completed"
         dropped = filtered and value.get("k") == 3
         fails = filtered and "k" not in value or name == "sifted" and not dropped and value["d"] == 0
         got = takes.pop(value["id"], [])
