@@ -46,6 +46,7 @@ public final class CertificateWatch implements Closeable {
         this.files = files;
         this.host = host;
         identity = new RenewableIdentity(files.read(host));
+        requirePair(identity.current());
         authorities = TlsIdentity.readCertificates(files.authorityCertificate());
     }
 
@@ -89,10 +90,19 @@ public final class CertificateWatch implements Closeable {
         }
     }
 
-    private void requireAcceptable(TlsIdentity found) throws IOException, GeneralSecurityException {
-        if (!found.isPair()) {
-            throw new IOException(files.key() + " is not the key of " + files.certificate() + "; copy both");
+    private void requirePair(TlsIdentity found) throws IOException {
+        String mismatch = files.key() + " is not the key of " + files.certificate() + "; copy both";
+        try {
+            if (!found.isPair()) {
+                throw new IOException(mismatch);
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IOException(mismatch, e);
         }
+    }
+
+    private void requireAcceptable(TlsIdentity found) throws IOException, GeneralSecurityException {
+        requirePair(found);
         List<String> usages = found.chain().getFirst().getExtendedKeyUsage();
         if (usages == null || !usages.containsAll(List.of(TlsIdentity.SERVER_AUTH, TlsIdentity.CLIENT_AUTH))) {
             throw new IOException(files.certificate() + " lacks the usages serverAuth and clientAuth");

@@ -1,6 +1,7 @@
 package dev.tidelock.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.net.TlsIdentity;
 import java.io.IOException;
@@ -48,6 +49,8 @@ class CertificateWatchTest {
             ServerCredentials next = authority.renew().issueServer("next", List.of(HOST));
             copy(next.certificate(), live.certificate());
             assertKeeps(watch, "is not the key of");
+            assertThatThrownBy(() -> new CertificateWatch(live, HOST).close())
+                    .hasMessageContaining("is not the key of");
             install(next, live);
             watch.look();
             assertThat(watch.status().problem()).isNull();
