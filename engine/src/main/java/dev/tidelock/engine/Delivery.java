@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,13 @@ public record Delivery(
         @Nullable Part part,
         Portion portion,
         List<ByteString> pieces,
-        boolean last) {
+        boolean last,
+        ByteString partJson) {
+    /** Encodes the part on the sender's thread. For a wide one, that would keep the shard waiting. */
+    public Delivery(long deployment, long attempt, int number, @Nullable Part part, Portion portion, List<ByteString> pieces, boolean last) {
+        this(deployment, attempt, number, part, portion, pieces, last, part == null ? ByteString.EMPTY : Json.write(part));
+    }
+
     /** What the sender does next. */
     public enum Receipt {
         /** It sends the next delivery. */

@@ -2,6 +2,7 @@ package dev.tidelock.engine.deploy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.store.Effect;
@@ -54,7 +55,7 @@ public final class Arrivals {
         }
         if (expected == 0 && !clients) {
             remove(deployment);
-            filling.put(deployment, begin(requireNonNull(delivery.part())));
+            filling.put(deployment, begin(requireNonNull(delivery.part()), delivery.partJson()));
         }
         PartStore part = requireNonNull(filling.get(deployment));
         Consumer<Effect> write = clients ? effect -> updateClient(part, effect) : effect -> journal.write(part, effect);
@@ -127,8 +128,8 @@ public final class Arrivals {
     }
 
     /** Fills the ends as the connector says that they start. What they inherit replaces that. */
-    private PartStore begin(Part definition) {
-        PartStore part = journal.install(definition);
+    private PartStore begin(Part definition, ByteString json) {
+        PartStore part = journal.install(definition, json);
         Map<String, List<Value>> initialItems = new HashMap<>();
         definition.buffers().forEach(buffer -> initialItems.put(buffer.name(), buffer.initial()));
         part.ends().forEach(stored -> {
@@ -137,7 +138,9 @@ public final class Arrivals {
                 journal.write(part, new Effect.Use(stored.index(), 0, 0, 0, end.initial(), null));
             } else if (end.kind() == End.Kind.POP && stored.keyed() == null) {
                 List<Value> items = requireNonNull(initialItems.get(end.name()));
+                if (!items.isEmpty()) {
                 journal.write(part, new Effect.Restart(stored.index(), -items.size()));
+                }
                 items.forEach(item -> journal.write(part, new Effect.Append(stored.index(), item)));
             }
         });

@@ -61,6 +61,11 @@ public final class EndStore {
         ends.stream().map(EndStore::content).filter(Objects::nonNull).forEach(work);
     }
 
+    /** Whether {@link #forEachValue} surely finds nothing here. */
+    boolean isBare() {
+        return items.size() == 0 && ledgers.isEmpty() && content == null;
+    }
+
     /** Those that its items and its clients' outcomes lie in. It may give one more than once. */
     public void forEachChunk(Consumer<Chunk> work) {
         items.forEachChunk(work);

@@ -154,8 +154,9 @@ public final class PartStore {
 
     /** See {@link Sharing#count}. */
     public void countSharing() {
+        List<EndStore> holders = ends.stream().filter(end -> !end.isBare()).toList();
         for (Sharing sharing : List.of(ofItems, ofOutcomes, ofCells)) {
-            sharing.count(ends.stream()
+            sharing.count(holders.stream()
                     .filter(end -> sharing(end.end().kind()).equals(sharing))
                     .toList());
         }

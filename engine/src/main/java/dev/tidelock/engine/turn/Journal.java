@@ -9,6 +9,7 @@ import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.store.WrittenRecord;
 import dev.tidelock.model.End;
+import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
@@ -61,7 +62,11 @@ public final class Journal {
     }
 
     public PartStore install(Part part) {
-        write(new Effect.Install(part, Json.write(part)));
+        return install(part, Json.write(part));
+    }
+
+    public PartStore install(Part part, ByteString json) {
+        write(new Effect.Install(part, json));
         selected = store.part(part.deployment());
         return selected;
     }
