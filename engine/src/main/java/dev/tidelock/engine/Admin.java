@@ -128,6 +128,9 @@ public interface Admin {
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */
     List<PartReport> report();
 
+    /** Like {@link #report}, for those who poll. An idle part costs next to nothing, but may be 10 s late in showing a limit of the whole shard. */
+    List<PartReport> sample();
+
     /** Lists up to {@code limit} items of a cell, or of a buffer whose reading end is here, oldest first, once they are saved. */
     void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
 

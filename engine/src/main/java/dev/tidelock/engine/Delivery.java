@@ -25,8 +25,23 @@ public record Delivery(
         boolean last,
         ByteString partJson) {
     /** Encodes the part on the sender's thread. For a wide one, that would keep the shard waiting. */
-    public Delivery(long deployment, long attempt, int number, @Nullable Part part, Portion portion, List<ByteString> pieces, boolean last) {
-        this(deployment, attempt, number, part, portion, pieces, last, part == null ? ByteString.EMPTY : Json.write(part));
+    public Delivery(
+            long deployment,
+            long attempt,
+            int number,
+            @Nullable Part part,
+            Portion portion,
+            List<ByteString> pieces,
+            boolean last) {
+        this(
+                deployment,
+                attempt,
+                number,
+                part,
+                portion,
+                pieces,
+                last,
+                part == null ? ByteString.EMPTY : Json.write(part));
     }
 
     /** What the sender does next. */

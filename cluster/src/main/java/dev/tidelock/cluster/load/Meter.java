@@ -124,7 +124,7 @@ public final class Meter {
         term.submit(
                 0,
                 engine -> reports.complete(
-                        new Recent.At<>(System.nanoTime(), engine.admin().report())));
+                        new Recent.At<>(System.nanoTime(), engine.admin().sample())));
         return reports.thenAcceptAsync(
                 at -> lead.counts().add(at.nanos(), counts(at.totals())), Thread::startVirtualThread);
     }

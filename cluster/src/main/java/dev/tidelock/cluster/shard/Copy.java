@@ -76,6 +76,11 @@ public final class Copy implements LocalCopy {
             RevisionReports revisions,
             IntPredicate cleared) {}
 
+    private record Comparison(
+            ShardMachine.Holdings holdings,
+            Catalog catalog,
+            @Nullable String waitingFor) {}
+
     private final int shard;
     private final Context context;
     private final CopyChunks chunks;
@@ -102,6 +107,7 @@ public final class Copy implements LocalCopy {
     private record Rollback(String reason, long version) {}
 
     private volatile @Nullable Rollback rollback;
+    private volatile @Nullable Comparison compared;
 
     Copy(int shard, Context context) {
         this.shard = shard;
@@ -365,6 +371,17 @@ public final class Copy implements LocalCopy {
         return mostDefinitionBytes() <= Footprint.limit(MemoryPlan.OF_PROCESS.heapBytes());
     }
 
+    /** It walks the whole catalog, so the answer is kept while neither has changed. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable String waitingFor(ShardMachine.Holdings holdings, Catalog catalog) {
+        Comparison last = compared;
+        if (last == null || last.holdings() != holdings || last.catalog() != catalog) {
+            last = new Comparison(holdings, catalog, Losses.waitingFor(shard, holdings, catalog));
+            compared = last;
+        }
+        return last.waitingFor();
+    }
+
     CopyReport report() {
         if (!started()) {
             return CopyReport.idle(shard, "its log to be read");
@@ -377,8 +394,11 @@ public final class Copy implements LocalCopy {
         // The view is read first, so that the shard has all that the view says of it.
         Catalog catalog = context.view().get();
         String waitingFor = serving && machine instanceof ShardMachine data
-                ? Losses.waitingFor(shard, data.holdings(), catalog)
+                ? waitingFor(data.holdings(), catalog)
                 : status.waitingFor();
+        if (!serving) {
+            compared = null;
+        }
         CopyReport.Stop stop = null;
         if (status.role() == GroupStatus.Role.STRANDED) {
             stop = status.stop() == GroupStatus.Stop.FORKED ? CopyReport.Stop.FORKED : CopyReport.Stop.INCOMPLETE;

@@ -70,7 +70,7 @@ public final class Gauges {
     }
 
     private void record(EngineHost host, Admin admin) {
-        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.report(), Deadline.after(SAMPLE_LIFE));
+        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.sample(), Deadline.after(SAMPLE_LIFE));
         host.noteOutOfStep(now.parts().stream()
                 .filter(part -> part.outOfStep() && !part.frozen())
                 .map(PartReport::connector)

@@ -139,7 +139,7 @@ public final class Arrivals {
             } else if (end.kind() == End.Kind.POP && stored.keyed() == null) {
                 List<Value> items = requireNonNull(initialItems.get(end.name()));
                 if (!items.isEmpty()) {
-                journal.write(part, new Effect.Restart(stored.index(), -items.size()));
+                    journal.write(part, new Effect.Restart(stored.index(), -items.size()));
                 }
                 items.forEach(item -> journal.write(part, new Effect.Append(stored.index(), item)));
             }

@@ -51,6 +51,9 @@ public final class LivePart {
     public long keptBytes;
     public long steps;
 
+    /** Whether anything has happened here since it was last sampled for monitoring. */
+    public boolean hasNews;
+
     /** By end, the last record with a change that no coordinator could repeat. */
     private final long[] changedInRecord;
 
@@ -114,6 +117,7 @@ public final class LivePart {
 
     public void write(Effect effect) {
         checkState(!removed, "%s changes a part that is gone", effect);
+        hasNews = true;
         context.journal.write(store, effect);
         if (tap != null) {
             tap.accept(effect);

@@ -89,6 +89,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void report(LiveEnd end) {
+        part.hasNews = true;
         if (end.fold != null) {
             end.fold.noteChange((OwnEnd) end);
         } else if (negotiation != null) {
@@ -98,6 +99,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void report(Lane lane) {
+        part.hasNews = true;
         if (lane.end.fold != null) {
             lane.end.fold.noteChange(lane);
         } else if (negotiation != null) {

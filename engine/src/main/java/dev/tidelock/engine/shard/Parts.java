@@ -404,6 +404,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public List<PartReport> sample() {
+        return parts.values().stream().map(part -> part.sample.of(part)).toList();
+    }
+
+    @Override
     public List<PartReport> report() {
         return parts.values().stream().map(Inspection::report).toList();
     }

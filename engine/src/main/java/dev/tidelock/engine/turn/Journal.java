@@ -1,5 +1,6 @@
 package dev.tidelock.engine.turn;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.store.Concatenation;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
@@ -9,7 +10,6 @@ import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.store.WrittenRecord;
 import dev.tidelock.model.End;
-import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;

@@ -242,6 +242,7 @@ final class Leadership {
             pass(() -> Moments.ofRecord(record, Moments.Fate.SAVED_UNHEARD), uncommitted::size);
             if (random.nextInt(TURNS_BETWEEN_COMPARISONS) == 0) {
                 engine.admin().report().forEach(this::compareWithFollower);
+                compareSample();
             }
         }
         turn.frames().forEach(this::send);
@@ -251,6 +252,17 @@ final class Leadership {
         if (!ended) {
             world.network.send(shard.id, frame);
             pass(() -> Moments.ofFrame(shard.id, frame.bytes(), true));
+        }
+    }
+
+    private void compareSample() {
+        List<PartReport> sampled = engine.admin().sample();
+        List<PartReport> actual = engine.admin().report();
+        boolean atLimit = actual.stream()
+                .flatMap(part -> part.ends().stream())
+                .anyMatch(end -> end.overLimit() || end.storageLimit() != null || end.closedToNewClients() != null);
+        if (!atLimit && !sampled.equals(actual)) {
+            throw new AssertionError("monitoring shows " + sampled + ", but the shard has " + actual);
         }
     }
 
