@@ -90,7 +90,7 @@ Definitions take up to half of a server's heap, and the server itself 24 MiB. Th
 it has under an eighth of what is free. Small requests are not counted at the server, so a put takes no lock.
 
 A shard's leader divides its share of `queues` by kind (`Budget`), so that full buffers never stop takes. Each kind is assured a little, and may use what the others leave: about
-half of the share in all. Followers hold what their leader has logged, so servers should have equal heaps.
+half of the share in all. Followers hold what their leader has logged, so it goes by the smallest of their heaps.
 
 | Rule | Why |
 |---|---|

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A leader keeps no more in memory than fits the smallest heap among its shard's servers.
 
-Two servers have 4 GiB and a follower 256 MB. A hundred buffers each get 40,000 small items, which the leader alone
+Two servers have 6 GiB and a follower 256 MB. Each of 150 buffers gets 40,000 small items, which the leader alone
 could keep in its heap. The follower may neither die nor spill, and a buffer must give its items in order.
 """
 
@@ -11,9 +11,9 @@ from harness.cluster import Cluster, Verdict, options, run, until
 
 
 def case() -> Verdict:
-    args = options(buffers=100, items=40_000)
+    args = options(buffers=150, items=40_000)
     each = 'transformer<"[value, " + i + "]">(in, m[i]) fifo<1000000>(m[i], out[i])'
-    with Cluster(heap="4g") as c:
+    with Cluster(heap="6g") as c:
         c.cli("balancer", "off").check()
         c.stop(2, "kill")
         c.heap = "256m"
