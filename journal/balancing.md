@@ -151,7 +151,7 @@ A part that has moved rests for 8 s, and twice as long each time that it moves a
 ## Inside the balancer
 
 Each second the catalog's leader asks the servers with copies what their parts do, and how much processor time they are denied (`cluster.load`).
-`cluster.balance` has no thread or clock. It smooths the answers into a `Picture`, of which `Planner` is a pure function.
+`cluster.balance` has no thread or clock. It smooths the answers into a `LoadSnapshot`, of which `Planner` is a pure function.
 
 | Rule | Why |
 |---|---|

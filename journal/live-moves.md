@@ -92,7 +92,7 @@ at both ends answer again, the connector's state is `moving`, and it cannot be c
 ## Moving a part
 
 A part is named by its *origin*, the shard on which it was deployed. Cuts, buffers, routes and rounds use only those names, and
-`Whereabouts` turns them into shards. Each move raises the part's term, so to the other parts a move is a failover. Nothing is drained:
+`PartLocations` turns them into shards. Each move raises the part's term, so to the other parts a move is a failover. Nothing is drained:
 rounds in doubt move with the part.
 
 1. The catalog records the move. The target installs an empty part and compiles its expressions, the neighbours link to it, and the

@@ -117,6 +117,9 @@ class StoredSamplesTest {
                 givesOnly(name + "/inCopy", items);
                 givesOnly(name + "/outCopy", items);
             }
+            if (Files.exists(file("depot.treo"))) {
+                theDepotGoesOn();
+            }
             for (String phase : PHASES) {
                 deploy("gone-" + phase, "queue.treo");
             }
@@ -238,6 +241,32 @@ class StoredSamplesTest {
         complete("put", next(yard.port("turn[2]")).put("value", "the token has moved on from turn[1]"));
         complete("put", next(yard.port("splitIn")).put("value", "new"));
         assertThat(take(yard.port("splitOut")).asText()).isEqualTo("new");
+    }
+
+    /** From 0.4.0 on, a sample has a backlog in chunks, and from each phase a delayed item, an open group and a leased job. */
+    private void theDepotGoesOn() throws IOException, InterruptedException {
+        givesOnly(
+                "depot/bulkOut",
+                IntStream.range(0, 24)
+                        .mapToObj(n -> n + " " + "x".repeat(500_000))
+                        .toList());
+        kept.removeIf(each -> each.request().path("port").asText().equals("depot/bulkOut"));
+        givesOnly("depot/delayOut", PHASES);
+        List<JsonNode> leases = kept.stream()
+                .filter(each -> each.request().path("port").asText().equals("depot/work"))
+                .map(each -> each.answer().path("value"))
+                .toList();
+        assertThat(leases).map(lease -> lease.path("job").asText()).isEqualTo(PHASES);
+        for (JsonNode lease : leases) {
+            JsonNode phase = lease.path("job");
+            complete("put", next("depot/half[2]").set("value", phase));
+            assertThat(take("depot/pair").path("items")).containsExactly(phase, phase);
+
+            ObjectNode result = next("depot/result");
+            result.putObject("value").put("value", "moved").set("ticket", lease.path("ticket"));
+            complete("put", result);
+            assertThat(take("depot/jobOut")).hasToString("{\"job\":" + phase + ",\"value\":\"moved\"}");
+        }
     }
 
     private void givesOnly(String port, List<String> items) throws IOException, InterruptedException {

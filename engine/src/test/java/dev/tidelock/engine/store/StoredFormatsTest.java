@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every release must read what every earlier one stored. */
 class StoredFormatsTest {
     /** A release with a later format adds its sample, which {@link Samples} writes, and raises this. */
-    private static final int LAST_RELEASED = 4;
+    private static final int LAST_RELEASED = 5;
 
     static IntStream versions() {
         return IntStream.rangeClosed(1, LAST_RELEASED);
@@ -44,13 +44,23 @@ class StoredFormatsTest {
         Store store = Store.readFrom(sample(version, "snapshot").newInput(), new Spill(SpillSpace.NONE), (_, _) -> {});
         assertThat(store.shard()).isEqualTo(Samples.SHARD);
         assertThat(store.stepLimit()).isEqualTo(1 << 20);
-        assertThat(store.parts()).hasSize(1);
+        assertThat(store.parts()).hasSize(version < 5 ? 1 : 2);
 
         PartStore part = store.part(2);
         assertThat(part.ends().get(0).ledger(0).done()).isEqualTo(41);
         assertThat(part.ends().get(1).ledger(0).outcome(1).value()).isEqualTo(Samples.ORDER);
-        assertThat(part.ends().get(3).items().at(-1)).isEqualTo(Samples.BYTES);
-        assertThat(contents(part)).isEqualTo(contents(Samples.store(version).part(2)));
+        Items items = part.ends().get(3).items();
+        if (version < 5) {
+            assertThat(items.at(-1)).isEqualTo(Samples.BYTES);
+        } else {
+            assertThat(items.firstInChunk())
+                    .as("a run took that item, and the next is sealed")
+                    .isNotNull();
+        }
+        assertThat(store.parts().stream().map(StoredFormatsTest::contents))
+                .containsExactlyInAnyOrderElementsOf(Samples.store(version).parts().stream()
+                        .map(StoredFormatsTest::contents)
+                        .toList());
     }
 
     @Test
