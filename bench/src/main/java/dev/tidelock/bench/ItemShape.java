@@ -6,9 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidelock.model.Value;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +18,10 @@ final class ItemShape {
     static final int MAX_COMBINATIONS = 1 << 14;
     static final String OPENING = "{\"id\":\"";
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101010101010101L;
+    /** Padding is copied from random places in this text, since drawing each byte took a tenth of a hot writer's thread. */
+    private static final byte[] RANDOM_TEXT = randomText(128 << 10);
+
+    private static final int PIECE_BYTES = 1 << 10;
 
     /** It follows the id, and has room for any int. */
     private static final String BLANK_KEY = "\"key\":          0,";
@@ -74,9 +73,9 @@ final class ItemShape {
         byte[] head = heads[combination];
         int size = sizes.length == 1 ? sizes[0] : sizes[random.nextInt(sizes.length)];
         byte[] item = new byte[Math.max(size, head.length + 2)];
-        // Whole words are written backwards from the end, and the head then covers what spills over.
-        for (int end = item.length - 2; end > head.length; end -= Long.BYTES) {
-            WORDS.set(item, end - Long.BYTES, eightCharacters(random.nextLong()));
+        for (int at = head.length; at < item.length; at += PIECE_BYTES) {
+            int from = random.nextInt(RANDOM_TEXT.length - PIECE_BYTES);
+            System.arraycopy(RANDOM_TEXT, from, item, at, Math.min(PIECE_BYTES, item.length - at));
         }
         System.arraycopy(head, 0, item, 0, head.length);
         item[item.length - 2] = '"';
@@ -93,8 +92,13 @@ final class ItemShape {
     }
 
     /** Six random bits each, from {@code <} to {@code |} without the backslash, so none needs escaping. */
-    private static long eightCharacters(long bits) {
-        long sixes = bits & (0x3f * EACH_BYTE);
-        return sixes + '<' * EACH_BYTE + ((sixes >>> 5) & EACH_BYTE);
+    private static byte[] randomText(int length) {
+        var random = new SplittableRandom();
+        byte[] text = new byte[length];
+        for (int at = 0; at < length; at++) {
+            int bits = random.nextInt(64);
+            text[at] = (byte) ('<' + bits + bits / 32);
+        }
+        return text;
     }
 }

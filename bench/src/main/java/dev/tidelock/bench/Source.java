@@ -89,7 +89,14 @@ final class Source {
 
     private void onSettled() {
         outstanding--;
-        if (!timerSet) {
+        if (timerSet) {
+            return;
+        }
+        if (isOpenLoop()) {
+            // After the response's other answers, so that they share one turn.
+            timerSet = true;
+            thread.execute(timer);
+        } else {
             pump();
         }
     }
