@@ -1,5 +1,6 @@
 package dev.tidelock.server;
 
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -43,6 +44,7 @@ public final class TidelockServer implements AutoCloseable {
     private static final Health TURNING_AWAY = new Health(false, "accepting no token; its log and `status` say why");
 
     private static final int MANY_STREAMS = 32;
+    private static final Duration READY_POLL = Duration.ofMillis(50);
 
     private final ServerConfig config;
     private final Member member;
@@ -152,10 +154,15 @@ public final class TidelockServer implements AutoCloseable {
             boolean servesOtherMachines = !addresses.grpc().getAddress().isLoopbackAddress();
             if (warmUp != null) {
                 var stopping = new AtomicBoolean();
+                boolean restarted = member.holdsCopies();
                 Thread thread = Thread.ofPlatform()
                         .daemon()
                         .name("tidelock-drill")
                         .start(() -> {
+                            // After a power cut, opening the logs and electing leaders need the same cores.
+                            while (restarted && !member.health().ready() && !stopping.get()) {
+                                Uninterruptibles.sleepUninterruptibly(READY_POLL);
+                            }
                             warmUp.accept(new HttpDrill(self, network, admin), stopping::get);
                             started.complete(null);
                             if (servesOtherMachines) {

@@ -28,6 +28,7 @@ final class Segment implements Closeable {
     private static final int LENGTH_AT = 29;
     private static final int HEADER_BYTES = 33;
     private static final int MEMBERSHIP = 1;
+    private static final ByteBuffer NO_SPARE = ByteBuffer.allocate(0);
 
     /** Marks an entry that was written only after everything before it had been fsynced. */
     private static final int AFTER_SYNC = 2;
@@ -122,8 +123,10 @@ final class Segment implements Closeable {
      */
     void scan(long coveredIndex, Consumer<Entry> reader) throws IOException {
         long fileBytes = file.size();
+        // Most entries are covered, and a new process pays more for fresh memory than for reading them.
+        ByteBuffer spare = NO_SPARE;
         while (true) {
-            Found found = readAt(end(), fileBytes);
+            Found found = readAt(end(), fileBytes, nextIndex() > coveredIndex ? NO_SPARE : spare);
             if (found == null || found.entry().index() != nextIndex()) {
                 found = nextIndex() > coveredIndex ? null : search(_ -> true);
                 if (found == null || found.entry().index() > coveredIndex + 1) {
@@ -135,6 +138,8 @@ final class Segment implements Closeable {
             lastBatchIndex = found.beginsBatch() ? found.entry().index() : lastBatchIndex;
             if (found.entry().index() > coveredIndex) {
                 reader.accept(found.entry());
+            } else if (found.entry().payload().remaining() > spare.capacity()) {
+                spare = ByteBuffer.allocate(found.entry().payload().remaining());
             }
         }
     }
@@ -195,6 +200,11 @@ final class Segment implements Closeable {
     }
 
     private @Nullable Found readAt(long position, long limit) throws IOException {
+        return readAt(position, limit, NO_SPARE);
+    }
+
+    /** The payload goes into {@code spare} if it fits. */
+    private @Nullable Found readAt(long position, long limit, ByteBuffer spare) throws IOException {
         long room = Math.min(limit, file.size()) - position - HEADER_BYTES;
         if (room < 0) {
             return null;
@@ -204,7 +214,9 @@ final class Segment implements Closeable {
         if (header.getLong(SALT_AT) != salt || length < 0 || length > room) {
             return null;
         }
-        ByteBuffer payload = Blocks.bytes(file, position + HEADER_BYTES, length);
+        ByteBuffer payload = length > spare.capacity() ? ByteBuffer.allocate(length) : spare.slice(0, length);
+        file.read(position + HEADER_BYTES, payload);
+        payload.flip();
         if (header.getInt(0) != checksum(header, payload)) {
             return null;
         }
