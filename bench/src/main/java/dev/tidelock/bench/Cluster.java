@@ -94,12 +94,7 @@ final class Cluster {
     boolean deploy(Deployment deployment) {
         JsonNode reply;
         try {
-            reply = call(
-                    "deploy",
-                    Map.of(
-                            "name", deployment.name(),
-                            "connector", deployment.connector(),
-                            "placement", deployment.placement()));
+            reply = deployUntilSure(deployment);
         } catch (TidelockException e) {
             throw switch (e.code()) {
                 case BAD_REQUEST, CONFLICT ->
@@ -113,6 +108,20 @@ final class Cluster {
                     + deployment.name() + "; undeploy it first");
         }
         return reply.path("changed").asBoolean();
+    }
+
+    /** The run's other processes deploy the same, and one of their calls may overtake this one and so hide its outcome. */
+    private JsonNode deployUntilSure(Deployment deployment) {
+        Map<String, Object> request = Map.of(
+                "name", deployment.name(), "connector", deployment.connector(), "placement", deployment.placement());
+        try {
+            return call("deploy", request);
+        } catch (TidelockException e) {
+            if (e.code() != TidelockException.Code.UNREACHABLE) {
+                throw e;
+            }
+            return call("deploy", request);
+        }
     }
 
     private JsonNode call(String method, Map<String, Object> request) {

@@ -1,6 +1,5 @@
 package dev.tidelock.server;
 
-import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
@@ -26,6 +25,7 @@ import dev.tidelock.server.tunnel.Tunnels;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
