@@ -73,6 +73,9 @@ throughput_flags() {
     flags+=(-XX:MaxHeapFreeRatio=100)
     # What outlives two collections stays for good. A quiet server would copy it in each pause for minutes.
     flags+=(-XX:MaxTenuringThreshold=2)
+    # At a few hundred puts a second, code would otherwise stay unoptimised for a minute. See journal/cold-start.md.
+    flags+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
+    flags+=(-XX:Tier3InvokeNotifyFreqLog=8 -XX:Tier4LoadFeedback=1)
     if [[ $OSTYPE == linux* ]]; then flags+=(-XX:+UseTransparentHugePages); fi
   fi
 }

@@ -126,6 +126,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Workloads of other shapes](shapes.md): loads that differ from Quaymark.
 - [The Python client's rate](python-speed.md): small items through blocking calls.
 - [How fast a short command starts](start-up-time.md): the cost of loading classes.
+- [A new cluster's first seconds](cold-start.md): page faults, the compiler, and the median at light load.
+- [The slowest ways in](interfaces.md): batches over HTTP, and streams on the command line.
 
 ## Testing
 
