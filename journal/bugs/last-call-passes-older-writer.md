@@ -44,3 +44,11 @@ The stay brings it [no later partner](timeout-zero-meets-later-partner.md) now, 
 
 **Still open.** An answer is due 750 ms after the timeout, so a stay must end. It lasts 450 ms at the coordinator. At a reserved port it lasts 200 ms, since the share then holds the request for another
 round trip, and a longer stay would turn refusals into `unknown`. A writer that is farther away still starves: `ChurnTest.evenIfItsStepTakesLongerThanATakeMayStay`.
+
+## A late vote
+
+With loans, `--way far` failed once on an overloaded machine. It then passed 19 runs on a busy machine. With the cluster and 25 busy loops on one core, it failed in one run of three.
+That run counted one overdue round and one aborted round, and no run that passed had either. The far writer's first vote had not come in time, so the coordinator gave the take to the near writer.
+
+That is the rule for [late votes](one-slow-vote-stalls-near-steps.md): a shard that does not answer counts as out of reach, and its writer keeps its place. Without the rule, one slow disk stops a reader's other writers.
+It stays, and the script is unchanged.

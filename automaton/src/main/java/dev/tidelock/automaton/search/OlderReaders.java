@@ -1,5 +1,7 @@
 package dev.tidelock.automaton.search;
 
+import java.util.stream.IntStream;
+
 /**
  * Keeps a writer from drawing another's item away from a reader who has waited longer than itself. A router that is drawn
  * into a step gives the output that the step needs, whatever the order of its outputs.
@@ -34,8 +36,7 @@ final class OlderReaders {
             int wire = atom != Circuit.NONE && circuit.kind[atom] == Kind.ROUTER ? outlets.first(atom) : Circuit.NONE;
             if (wire != Circuit.NONE
                     && wire != candidate.mode[atom]
-                    && outlets.hasSinks(wire)
-                    && outlets.since(wire) < ages.since(seed)) {
+                    && readerSince(atom, wire, candidate.mode[atom]) < ages.since(seed)) {
                 wires.add(wire);
             }
         }
@@ -45,6 +46,18 @@ final class OlderReaders {
             }
         }
         return Circuit.NONE;
+    }
+
+    /** A first output that has no sinks must have its turn before any reader, so it counts with their age. */
+    private long readerSince(int router, int first, int chosen) {
+        if (outlets.hasSinks(first)) {
+            return outlets.since(first);
+        }
+        return IntStream.range(circuit.firstOutput[router], circuit.firstWire[router + 1])
+                .filter(wire -> wire != chosen && outlets.hasSinks(wire))
+                .mapToLong(outlets::since)
+                .min()
+                .orElse(Ages.NEVER);
     }
 
     private boolean servesOne(int origin, int seed) {

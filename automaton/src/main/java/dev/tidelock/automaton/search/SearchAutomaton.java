@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each step that it has not cached: takes the longest-waiting seed, completes a candidate from it, and has that judged. */
@@ -64,7 +65,7 @@ final class SearchAutomaton implements Automaton {
         effects = new Effects(circuit, seen);
         cache = outlets == null ? new StepCache(circuit, view, effort) : null;
         hasRoutedRivals = circuit.has(Kind.ROUTER)
-                && Arrays.stream(circuit.kind).filter(Kind.SOURCE::equals).count() > 1;
+                && IntStream.range(0, circuit.atoms).filter(circuit::originates).count() > 1;
         hasJoins = circuit.has(Kind.SYNC_DRAIN) || circuit.has(Kind.TRANSFORMER) || circuit.has(Kind.RULES);
         changed = new IntSet(circuit.atoms);
         wakeOrigins();

@@ -161,7 +161,9 @@ final class WaitBound {
             present.forEach(head -> heads.putIfAbsent(head, nowNanos));
             present.stream().filter(this::isRequest).forEach(request -> checkServed(request, present, used));
             if (!hasPriority) {
-                used.stream().filter(head -> !isRefused(head)).forEach(this::checkNobodyPassed);
+                used.stream()
+                        .filter(head -> !isRefused(head) && !isSetAside(head, used))
+                        .forEach(this::checkNobodyPassed);
             }
             lastLookNanos = nowNanos;
         }
@@ -180,6 +182,14 @@ final class WaitBound {
         private boolean isRefused(Head gone) {
             Auditor.Settlement outcome = world.auditor.settlement(gone.client(), gone.position());
             return ends.get(gone.end()).kind().port() && outcome != null && outcome.refusal() != null;
+        }
+
+        /** Nor does a buffer's item that has become a dead letter. */
+        private boolean isSetAside(Head gone, List<Head> used) {
+            return ends.get(gone.end()).kind() == End.Kind.POP
+                    && used.stream()
+                            .map(head -> ends.get(head.end()))
+                            .anyMatch(end -> end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE);
         }
 
         private boolean isRequest(Head head) {

@@ -46,6 +46,11 @@ class SimulationTest {
     }
 
     @Test
+    void aRoutersDrainHidesNoOlderReader() {
+        assertThat(Seeds.run(Simulation::runTimed, 11134, 1).failures()).isEmpty();
+    }
+
+    @Test
     void soDoThoseAtKeyedBuffersAndPatienceAddsOneWait() {
         assertThat(Seeds.run(Simulation::runPatient, FIRST, SEEDS / 200).failures())
                 .isEmpty();
