@@ -60,6 +60,8 @@ So the rule for rivals of saved requests now holds for all rivals: a place is lo
 | Add half a round trip to each age | The delay lies in one direction's queue. |
 | Log every waiting request's place | Each item of a slow queue would cost a third record, though its one reader has no rival. |
 | Keep stamps only in the chosen mirrors | Tried: 1 of 900 seeds failed, where a shortcut's mirror was chosen after the jump. |
-| Tell the time every 10 s, as before | Tried: 1 of 10 on real servers. A time lags by its message's way, and a part that lagged never asked. Parts that stamp now ask each second. |
+| Tell the time every 10 s, as before | A time lags by its message's way, and a part that lagged never asked. Parts that stamp now ask each second. |
+
+A wrong guess: I blamed that lag for the swaps that remained after a cut, 2 in 16. They stayed. The lead was being handed back just as the script read, and a request that is between two leaders waits nowhere.
 
 A request that had not been logged when its leader fell, or was sent during the outage, still goes by its age, behind all others.

@@ -5,7 +5,7 @@ import random
 import sys
 import time
 
-from harness.cluster import Cluster, Verdict, background, options, run, say
+from harness.cluster import Cluster, Verdict, background, options, require, run, say, until
 
 sys.path.insert(0, "clients/python/src")
 import tidelock  # type: ignore[import]  # noqa: E402
@@ -43,6 +43,9 @@ def case() -> Verdict:
             bad = [asker.submit("text") for asker in askers * 15]
             c.interrupt(fault[:-1], int(fault[-1]), 2.5)
             c.await_health()
+            # While a lead is handed back, its unsaved requests wait nowhere.
+            for node, home in zip(("out", "p", "q"), c.servers):
+                require(until(lambda: c.fragment("plain", node)["server"] == home.id, 60), "a lead did not return")
             time.sleep(3)
             for name in ORDERED:
                 got = []

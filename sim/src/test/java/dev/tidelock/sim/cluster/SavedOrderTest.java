@@ -95,6 +95,23 @@ class SavedOrderTest {
     }
 
     @Test
+    void thoughATimeWasOnceSlowOnItsWay() {
+        cluster = new Lockstep(MERGER, "a=1 b=0 c=0 m=0 high=0 low=0 out=0");
+        put("b");
+        cluster.run(3000);
+        cluster.host(0).distance = 400;
+        cluster.elect(1);
+        cluster.run(2000);
+        cluster.host(0).distance = 0;
+        cluster.run(1500);
+        put("b");
+        put("a");
+        cluster.elect(1);
+
+        assertServedInOrder();
+    }
+
+    @Test
     void thoughClocksHaveDriftedApart() {
         cluster = new Lockstep(MERGER, "a=1 b=0 c=2 m=3 high=0 low=0 out=0");
         cluster.host(1).driftPerMillion = 10_000;
