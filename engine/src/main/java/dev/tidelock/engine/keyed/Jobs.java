@@ -47,7 +47,7 @@ final class Jobs implements Kind {
     /** Jobs that are over stay on disk behind one that waits. Past this much, that one moves into its row. */
     private static final long PINNED_BYTES = 64 << 20;
 
-    /** Finished jobs go to their outlet so much at a time. The rest follow as those of their key are taken. */
+    /** Finished jobs go to their outlet so much at a time. */
     private static final long MOST_RELEASED_BYTES = 4 << 20;
 
     // Past either of these, a job's latest error replaces the one before.
@@ -125,7 +125,7 @@ final class Jobs implements Kind {
     private final Map<Integer, Deque<Job>> leaving =
             ImmutableMap.of(OUT, new ArrayDeque<>(), FAILED, new ArrayDeque<>());
 
-    /** Those whose next finished jobs may enter their outlet, as soon as they have been read. No other job finishes meanwhile. */
+    /** Those whose next finished jobs may enter their outlet, as soon as they have been read and it has memory. No other job finishes meanwhile. */
     private final SequencedSet<Line> releasing = new LinkedHashSet<>();
 
     private int behindTheirKeys;
@@ -134,6 +134,7 @@ final class Jobs implements Kind {
     private int window = 1;
 
     private boolean mayOfferMore;
+    private boolean releaseIsPaused;
     private boolean expiryAwaitsRounds;
 
     // When a lease was last found to have ended, and the index past the results that rounds held then.
@@ -158,7 +159,11 @@ final class Jobs implements Kind {
                 .filter(job -> job.state == State.LEASED || job.state == State.LEAVING)
                 .sorted(Comparator.comparingLong(job -> job.time))
                 .forEach(job -> (job.state == State.LEASED ? leased : leavingBy(job.serial)).add(job));
-        all.stream().filter(job -> job.state == State.FINISHED).forEach(job -> releasing.add(job.line));
+        all.stream()
+                .filter(job -> job.state == State.FINISHED)
+                .map(job -> job.line)
+                .sorted(Comparator.comparing(line -> line.leaving == 0))
+                .forEach(releasing::add);
     }
 
     @Override
@@ -219,7 +224,7 @@ final class Jobs implements Kind {
                         ? leaseEndNanos()
                         : awaitsSealing() ? table.nowNanos() + SEALING_NANOS : NEVER,
                 postponed.isEmpty() ? NEVER : postponed.element().time);
-        return done ? dueNanos : AT_ONCE;
+        return done ? Math.min(dueNanos, releaseIsPaused ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
 
     @Override
@@ -578,7 +583,11 @@ final class Jobs implements Kind {
             table.drop(jobs.remove().id);
             line.leaving--;
             if (!line.finished.isEmpty()) {
-                releasing.addLast(line);
+                // A line that is being released keeps its turn.
+                if (line.exit != line.finished.element().serial) {
+                    releasing.remove(line);
+                }
+                releasing.add(line);
             } else if (line.leaving == 0 && line.unfinished.isEmpty()) {
                 lines.remove(line.key);
             }
@@ -586,11 +595,14 @@ final class Jobs implements Kind {
     }
 
     private void releaseFinished() {
+        releaseIsPaused = false;
         for (long releasedBytes = 0; !releasing.isEmpty(); releasing.removeFirst()) {
             Line line = releasing.getFirst();
-            while (!line.finished.isEmpty()
-                    && mayLeave(line.finished.element())
-                    && (line.leaving == 0 || (releasedBytes < MOST_RELEASED_BYTES && !awaitsSealing()))) {
+            while (!line.finished.isEmpty() && mayLeave(line.finished.element())) {
+                releaseIsPaused = line.leaving > 0 && (releasedBytes >= MOST_RELEASED_BYTES || awaitsSealing());
+                if (releaseIsPaused) {
+                    return;
+                }
                 Value output = valueOf(line.finished.element());
                 if (output == null) {
                     readAhead(line.finished.stream());

@@ -57,6 +57,13 @@ class KeyedTest {
     }
 
     @Test
+    void aKeysHeldBackJobsLeaveTogetherThoughTheirOutletIsShortOfMemory() {
+        Seeds seeds = Seeds.run(Simulation::runKeyed, 17993, 1);
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isEqualTo(1);
+    }
+
+    @Test
     void itemsThatWaitToBeGroupedKeepTheirOrderThroughAFailover() {
         Seeds seeds = Seeds.run(Simulation::runKeyed, 724, 1);
         assertThat(seeds.failures()).isEmpty();
