@@ -51,6 +51,14 @@ public final class Account {
         return requests.allows(next ? 0 : requests.bytes);
     }
 
+    /**
+     * For a request that later ones of its lane already wait for. The pool may have shrunk since those came, and they would then keep it
+     * out for good. A part that holds much gets no such favour, so it cannot close the pool to others.
+     */
+    public boolean hasRoomToFillGap() {
+        return requests.bytes < requests.pool.limitBytes() / 8 && requests.pool.allows(0, 0, 0);
+    }
+
     /** Requests of so many bytes surely {@linkplain #hasRoomToWait have room}. */
     public long roomToWait() {
         return requests.roomBytes(requests.bytes);

@@ -77,6 +77,7 @@ final class Admission {
     private static boolean hasRoom(ClientLane lane, long seq, @Nullable Value value, long timeoutNanos) {
         boolean next = seq == lane.ledger.nextSeq();
         return lane.part.account.hasRoomToWait(next)
+                || (next && lane.waiting.hasAnyAfter(seq) && lane.part.account.hasRoomToFillGap())
                 || (next && (value == null || value.size() <= SMALL_PUT_BYTES))
                 || !lane.waiting.needsRoom(seq, value == null && timeoutNanos == Session.NO_TIMEOUT);
     }

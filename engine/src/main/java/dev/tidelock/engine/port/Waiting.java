@@ -113,6 +113,11 @@ public final class Waiting {
         return !saved && seq == gap && seq == requests.end();
     }
 
+    /** For the lane's next seq. */
+    boolean hasAnyAfter(long seq) {
+        return count > (requests.get(seq) == null ? 0 : 1);
+    }
+
     /** The most that the places of all requests up to that seq can take. */
     long mostSlotBytes(long lastSeq) {
         return 2L * SLOT_BYTES * (lastSeq + 1 - requests.start());

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartMemory;
@@ -26,6 +27,7 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -317,6 +319,27 @@ class MemoryTest {
         if (grows) {
             drain(cluster, "out", items);
         }
+    }
+
+    @Test
+    void aPutThatFillsAGapGetsInBesideAnotherConnectorsHoard() {
+        String wire = "(in, out) { sync(in, out) }";
+        Lockstep cluster = limited(wire, "");
+        Engine engine = cluster.host(0).engine;
+        Part part =
+                Scenario.placed(Scenario.compile(wire), Map.of()).plan().parts().getFirst();
+        engine.admin().install(new Part("hoard", 99, 0, part.fragments(), List.of(), List.of()), List.of(), () -> {});
+        cluster.run(5);
+        Session hoarder = engine.open("hoard", "in", "hoarder", false, cluster.open("in", "ear"));
+        IntStream.rangeClosed(1, 400).forEach(seq -> hoarder.put(seq, bytes(100_000), Session.NO_TIMEOUT));
+        Service writer = cluster.open("in");
+        IntStream.rangeClosed(2, 100).forEach(seq -> writer.session.put(seq, bytes(10_000), Session.NO_TIMEOUT));
+
+        // As when buffers have borrowed nearly all that the hoard left.
+        engine.admin().limitMemory(LIMIT / 100 * 80, 0);
+        writer.session.put(1, bytes(10_000), Session.NO_TIMEOUT);
+
+        drain(cluster, "out", 10);
     }
 
     @Test
