@@ -31,6 +31,8 @@ A change that shortens the lease to under a third can therefore cost a running j
 `faults/isolation/killed_workers_leave_nothing.py`: 100,000 Java workers, 5,000 to a process, each finished one job and was killed with a second. All 200,000 jobs left once.
 The fullest server's `queues` pool rose to 58 MB, most of it the rows of leased jobs, and ended at 77 KB with no names.
 
+`benchmarks/keyed --loads library-jobs` runs sixteen Java workers in place of `bench`'s relays. At 20,000 jobs of 1 KB a second, on four overloaded cores, their process took 20 µs for each job, and the servers 107.
+
 ## What remains
 
 - A handler that hangs keeps its job for as long as its process lives.

@@ -131,10 +131,15 @@ class ArchitectureTest {
                                 PRODUCT.get("dev.tidelock.engine.Host").getMethod("epochMillis", long.class),
                                 PRODUCT.get("dev.tidelock.engine.turn.Context").getMethod("epochMillis"))
                         .flatMap(method -> method.getAccessesToSelf().stream()))
-                .as("who asks for the time of day, which only dates items for reports")
+                .as("who asks for the time of day, which only dates items for reports and tells tickets apart")
                 .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "."
                         + access.getOrigin().getName())
-                .containsOnly("Context.epochMillis", "AgeWatch.look", "BufferEnd.oldestAgeMillis", "Planner.value");
+                .containsOnly(
+                        "Context.epochMillis",
+                        "AgeWatch.look",
+                        "BufferEnd.oldestAgeMillis",
+                        "Planner.value",
+                        "Table.newSerial");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")
                 .extracting(JavaMethod::getName)
