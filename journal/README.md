@@ -128,6 +128,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [How fast a short command starts](start-up-time.md): the cost of loading classes.
 - [A new cluster's first seconds](cold-start.md): page faults, the compiler, and the median at light load.
 - [The slowest ways in](interfaces.md): batches over HTTP, and streams on the command line.
+- [Figures of earlier builds on one machine](earlier-figures.md): peers, shapes and large connectors.
+- [Release 0.4.0 on one machine](release-on-one-machine.md): every run, the spoiled ones too.
 
 ## Testing
 

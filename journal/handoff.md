@@ -2,7 +2,7 @@
 
 All runs have three servers and the load on 12 cores, with 10 s of warm-up and 15 s measured (8 s at light load). Unless stated they are
 single runs on an otherwise idle virtual machine. Rates are thousands of puts a second, and times are in ms. No run had a violation.
-The figures to quote are in `docs/performance.md`.
+The figures to quote are [kept apart](earlier-figures.md).
 
 ## Why overload collapsed
 

@@ -3,7 +3,7 @@
 [One loop](one-loop.md) suits two cores. With four for each server it was a limit: `handoff` completed 220 of 360, with the busiest loop at 81%.
 
 Rates are thousands of puts a second, and times are in ms. `handoff` has three servers and the load on 12 cores, and Quaymark nine on 32. These are single runs of
-10 to 20 s after about 10 s of warm-up, on five machines, so only large differences count. The switches are in the trial commits named. The figures to quote are in `docs/performance.md`.
+10 to 20 s after about 10 s of warm-up, on five machines, so only large differences count. The switches are in the trial commits named. The figures to quote are [kept apart](earlier-figures.md).
 
 ## Threads
 

@@ -1,7 +1,7 @@
 # Where the time went after the baseline
 
 All runs are single, on a quiet 32-core virtual machine, with 10 s of warm-up and 10 to 12 s measured, through
-`benchmarks/local`. They guided the work; the figures to quote are in `docs/performance.md`. The host took up to 14% of the
+`benchmarks/local`. They guided the work; the figures to quote are [kept apart](earlier-figures.md). The host took up to 14% of the
 processor time in some runs, so differences under a quarter mean little.
 
 ## Quaymark on one machine, 9 servers, three sites, 60,000 puts a second
@@ -60,7 +60,7 @@ Readers now say `done` after 256 KiB, and `bench` climbs to its rate during the 
 
 ## What the final runs added
 
-The figures are in `docs/performance.md`. No constant or flag was changed for them.
+The figures are [kept apart](earlier-figures.md). No constant or flag was changed for them.
 
 - **Overload was not yet cured** (`handoff.md` has the cure). At e32f62f, `handoff` on 12 cores completed 97,000 of 280,000 a second, and then 320,000 of
   340,000, with the host idle both times. The ramp and the earlier `done` moved the collapse past 220,000 but did not remove it.

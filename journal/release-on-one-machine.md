@@ -1,0 +1,40 @@
+# Release 0.4.0 on one machine
+
+These are all the runs behind [Performance](../docs/performance.md), which has the commands and the hardware. None had a violation.
+Each sitting had a newly booted virtual machine. Seconds are warm-up + measured, and other times are in ms. "Worst" is the highest p99 of one second.
+"Stolen" is the mean number of cores that the host kept waiting, given where it passed 0.1.
+
+The first sitting was much slower than the second. Such a machine is slow to back memory that it has never used, and that shows as stolen time.
+So from the second on, 96 GiB was written and freed before the runs. That did not always help, and the hosts also differed, so the cause is not proven.
+
+| Sitting, commit | Run | Seconds | Result | Stolen |
+|---|---|---|---|---|
+| 1, 0d948e6 | `quarter` at 75,000 | 30 + 30 | p99 2,507. Worst 127 until the host took 4 to 7 cores in the last 4 s. | 0.8 |
+| | `quarter` at 100,000 | 30 + 20 | p99 13,697, from `clearance` | 0.2 |
+| | Queue at 250,000 | 20 + 30 | 134,000 completed | 4.1 |
+| | Queue at 330,000 | 20 + 20 | 305,000 completed | 0.2 |
+| | Kafka's queue at 80,000; 110,000 | 3 + 20 | p99 381; 630 | 0.2 |
+| | `handoff` at 300 | 15 + 20 | p50 4.13, and 2.75 with 0.3.0 | 0.5 |
+| | Quaymark at 225,000, twice | 10 + 20 | p99 13,894; 9,175 | 6.3; 4.4 |
+| 2, ab22cc0 | `tenfold` at 120,000, with a kill | 30 + 40 | Each second's p99 110 to 451 before it, longest wait 1,737 after. Connected in 5.9 s. | 0.2 |
+| | `handoff` at 300 | 10 + 12 | p50 1.68 and 1.75, and 1.51 and 1.43 with 0.3.0 | |
+| | Quaymark at 225,000 | 10 + 20 | p99 70, worst 120 | |
+| | `quarter` at 75,000 | 30 + 60 | p99 46, worst 70 | |
+| | Queue at 250,000 | 20 + 60 | p99 5, worst 8 | |
+| | `hot` at 450,000 | 20 + 60 | p99 18, worst 44 | |
+| | `hot-cut` at 170,000 | 20 + 60 | p99 26, worst 33 | |
+| 3, 14e5a95 | Quaymark at 225,000, before the memory was written | 10 + 20 | p99 5,439 | 9.4 |
+| | Queue at 400,000, three times | 15 + 60 | p99 2,703 (382,000 completed); 130; 189 | 0.4; 0; 0 |
+| | Kafka's queue at 100,000; 130,000; 160,000 | 3 + 15 | p99 64; 74; 259 | |
+| | Kafka's backlog, twice | | Filled at 167,000 and 205,000, drained at 862,000 and 873,000 | |
+| 4, 8037850 | `handoff` at 300 | 10 + 10 | p50 1.77; 1.42 and 1.41 with [earlier compiling](cold-start.md); 1.62 twice with 0.3.0 | |
+| | Quaymark at 225,000, with earlier compiling | 10 + 15 | p99 57, worst 82 | |
+| | `tenfold` at 120,000, two trial builds, with a kill | 30 + 26 | Each second's p99 166 to 1,524; 100 to 256. Longest wait 1,966; 1,344. | 5.8; 0 |
+| | Backlog of 4 GB, and Kafka's | | Filled at 330,000 and 235,000, drained at 736,000 and 1,168,000 | |
+| | `delta` at 90,000 | 20 + 60 | p99 27, worst 51 | |
+| | `spray` at 2,000 | 20 + 60 | p99 33, worst 84 | |
+| | `sieve` at 300,000 | 20 + 60 | p99 67, worst 334 | |
+| 5, 2bf2f87 | Backlog of 10 GB | | Filled at 185,000, drained at 505,000 | |
+| | `tenfold` at 120,000, a trial build, with a kill | 30 + 26 | p99 2,834 | 7.9 |
+| | Queue at 400,000; with the JVM's usual inlining | 15 + 20 | p99 881; 395. A commit took 8. | |
+| | `funnel`, steps | 15 + 8 | 59,058 and 61,937, and 58,387 and 58,628 with 0.3.0 | 0.3 |
