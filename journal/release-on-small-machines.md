@@ -8,3 +8,5 @@
 3. What do 12 of them hold, and can 1,000 servers that each lead a shard run on the 80?
 
 One cluster of 80 answers all three.
+
+It did not answer the last: 13 idle servers fill a two-core machine. **A second cluster** of 80 eight-core machines asks whether anything but processor time stops 1,000 shards.

@@ -18,6 +18,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.internal.PlatformDependent;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -208,7 +209,15 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
             readyStrands.add(batch);
             wake();
         };
-        return new Strand(inCycle, cores > 1 ? ownThread() : inCycle, hasSpareCores() ? BUSY_SHARE : HEAVY_SHARE);
+        if (hasSpareCores()) {
+            return new Strand(inCycle, ownThread(), BUSY_SHARE, System::nanoTime);
+        }
+        // Waiting for a core is not work that a second thread could take over.
+        return new Strand(
+                inCycle,
+                cores > 1 ? ownThread() : inCycle,
+                HEAVY_SHARE,
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     }
 
     /** The thread ends when it has no work, so nobody need close it. */

@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ final class Strand implements Executor {
     private final AtomicInteger unfinished = new AtomicInteger();
     private final Runnable batch = this::runBatch;
     private final double busyShare;
+    private final LongSupplier workClock;
     private final Executor whenLight;
     private final Executor whenBusy;
 
@@ -25,8 +27,9 @@ final class Strand implements Executor {
     private double workedNanos;
     private long workedUntilNanos = System.nanoTime();
 
-    /** Each batch of tasks goes to one of the two executors, and the next only when it has ended. */
-    Strand(Executor whenLight, Executor whenBusy, double busyShare) {
+    /** Each batch of tasks goes to one of the two executors, and the next only when it has ended. {@code workClock} times it, in nanoseconds. */
+    Strand(Executor whenLight, Executor whenBusy, double busyShare, LongSupplier workClock) {
+        this.workClock = workClock;
         this.busyShare = busyShare;
         this.whenLight = whenLight;
         this.whenBusy = whenBusy;
@@ -46,7 +49,7 @@ final class Strand implements Executor {
 
     /** Runs the tasks that are waiting now. */
     private void runBatch() {
-        long beganNanos = System.nanoTime();
+        long beganNanos = workClock.getAsLong();
         int count = unfinished.get();
         for (int left = count; left > 0; left--) {
             try {
@@ -55,8 +58,9 @@ final class Strand implements Executor {
                 LOG.error("A task failed. This is a bug; please report it.", e);
             }
         }
+        long tookNanos = workClock.getAsLong() - beganNanos;
         long endedNanos = System.nanoTime();
-        workedNanos = workedNanos * Math.exp((workedUntilNanos - endedNanos) / MEMORY_NANOS) + endedNanos - beganNanos;
+        workedNanos = workedNanos * Math.exp((workedUntilNanos - endedNanos) / MEMORY_NANOS) + tookNanos;
         workedUntilNanos = endedNanos;
         if (unfinished.addAndGet(-count) > 0) {
             schedule();

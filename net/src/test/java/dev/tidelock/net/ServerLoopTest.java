@@ -3,6 +3,8 @@ package dev.tidelock.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,12 +75,24 @@ class ServerLoopTest {
             Executor free = many.strand();
             assertThat(threadAfter(free, () -> {})).startsWith("loop");
 
-            Runnable work = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            Runnable waiting = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            assertThat(threadAfter(two.strand(), waiting)).startsWith("loop");
+
+            Runnable work = ServerLoopTest::computeForATenthOfASecond;
             assertThat(threadAfter(confined, work)).startsWith("loop");
             assertThat(threadAfter(two.strand(), work)).startsWith("strand");
             assertThat(threadAfter(free, work)).startsWith("strand");
 
             Await.eventually(() -> assertThat(threadAfter(free, () -> {})).startsWith("loop"));
+        }
+    }
+
+    private static void computeForATenthOfASecond() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long untilNanos =
+                threads.getCurrentThreadCpuTime() + Duration.ofMillis(100).toNanos();
+        while (threads.getCurrentThreadCpuTime() < untilNanos) {
+            Thread.onSpinWait();
         }
     }
 
