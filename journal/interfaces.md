@@ -27,3 +27,13 @@ Streams ran on the quick compiler's code, and `put` decoded, parsed and encoded 
 | Plain lines are checked in place | 1.9 | 3.3 | 1.7 | 1.9 |
 
 That compiler adds two fifths to the processor time of a single operation, so only streams get it. `take` did not gain beyond noise. It writes each line by itself, so that it knows which ones a closed pipe got.
+
+## What is left
+
+| Way | 100 B, items a second | 256 KiB |
+|---|--:|--:|
+| Java; TypeScript; Python; asyncio | 511,000; 215,000; 124,000; 115,000 | 705 to 786 |
+| HTTP puts, one in each request, from 64 and 16 clients | 7,800 to 9,900 | 139 to 524 |
+| The same with 0.3.0 | 7,800 | 301 to 523 |
+
+Single requests are thus no quicker than they were. Among the features, the slowest are `dead retry`, at 1,400 letters a second, and `restore`, at 8 s for 200 MB.

@@ -63,3 +63,18 @@ Batches grow with the rate, so part of each fall in cost is the higher rate's. *
 | After 35 s, d7d7f5b | 66,251 | 69,471 |
 | `handoff-cut` at 50, b723b07: p99 | 37 | 35 |
 | `corridor` at 30, b723b07: p99 | 146 | 56 |
+
+## One queue of 1 KB items
+
+Three servers and the load on 12 cores held 250 with a p99 of 5. Three times Kafka's 130 is 390, and **400 was not held**. Rows are from different hosts, but for the second and third.
+
+| Change, added up | Completed | p99 | The load's writing thread |
+|---|---|---|---|
+| None, three runs | 382 in the first | 2,703, 130, 189 | 89 to 92% |
+| Padding is copied from a random text, and one response's answers share a turn. Not timed apart; kept. | 390 | 881 | 83% |
+| The JVM's usual inlining. Not kept, since its cost to a cold load generator was not measured. | 393 | 395 | 78% |
+
+Servers compress no item, so the padding changes nothing for them. The later host took 8 ms a commit, and no thread was full.
+
+A turn takes at most 2 MiB and then waits for the gap, which may be that limit. [Skipping the gap for a large batch](attempts/large-batch-skips-gap.patch) was tried only on a busy machine, with round trips of 10 ms.
+With 8 KB items it was level. With 16 KB items it completed 1 or 2 twice, against 10. The cause is not known, so it was not kept.
