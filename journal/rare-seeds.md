@@ -89,3 +89,15 @@ Ten of the first 375 failed. 8,000 seeds with faults, where the tests run 60, fo
 | Keyed 5632, 7909 | One failed read failed a whole batch of rows, so large batches seldom got through. | A batch halves after a failure. |
 
 Two of the ten were no fault of the engine: a steady load outran a disk with a chunk for each item. So timed keyed seeds keep all in memory.
+
+## What was run after these
+
+| Seeds | Result |
+|---|---|
+| `calm 1 1000000`, with only patience and the reads mended | None fails. |
+| `calm` again, on later code: the first 270,000 | **264905, not mended.** Two regions each hold one end of a buffer as a reason, and need the other's. Their rounds stand still for over 2 s. Wait-die should rule that out, and why it does not is unknown. |
+| `engine`, 35,000; `straight`, 3,000; `folded`, 5,000; `patient`, 4,000 | None fails. |
+| `timed`, 23,000 | 6044, 11134 and 20823, as above |
+| `keyed`, 20,000 | 17993. By reading, the jobs of two keys left in another order than the checker's model has, though each key's were in order. It has been mended since. |
+| `raft`, 20,000 | 16852, which is a known issue |
+| All planted bugs | 117 of 118 are caught. **`release-holds-twice` is not**: it removes a check that has become needless. A patch that really releases twice passed 1,500 seeds too, so that needs a scripted test. |
