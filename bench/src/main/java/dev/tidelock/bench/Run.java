@@ -34,6 +34,7 @@ final class Run {
     /** Time for the readers' first takes to reach the cluster before the first put does. */
     private static final Duration HEAD_START = Duration.ofMillis(300);
 
+    private static final Duration TIME_TO_COLLECT = Duration.ofSeconds(5);
     private static final Duration MIN_OPEN_TIMEOUT = Duration.ofSeconds(30);
     /** Above this rate puts fall due on a millisecond's grid, and below it to the microsecond. */
     private static final double COARSE_TIMERS_PER_SECOND = 5_000;
@@ -77,8 +78,6 @@ final class Run {
             long openingNanos = System.nanoTime();
             open(members, results, status);
             options.say(String.format(Locale.ROOT, "opened them in %.1f s", (System.nanoTime() - openingNanos) / 1e9));
-            // The clients last for the whole run, and its first collections would each stop them all to copy them.
-            System.gc();
             Timeline timeline = drive(members, results, history);
             options.say("draining");
             all(Actor::drain);
@@ -159,6 +158,10 @@ final class Run {
         Stage stage = new Stage(
                 setting.run(), setting.seed(), timeline, results, progress, history, busy ? 1_000_000 : 1_000);
         all(actor -> actor.start(stage));
+        if (timeline.measureFrom - timeline.now() > TIME_TO_COLLECT.toNanos()) {
+            // The clients last for the whole run, and its first collections would each stop them all to copy them.
+            System.gc();
+        }
         timeline.sleepUntil(0);
         options.onLoadStart.run();
         for (long second = 1; TimeUnit.SECONDS.toNanos(second) <= timeline.stopAt; second++) {
