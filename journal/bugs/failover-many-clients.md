@@ -52,5 +52,8 @@ with a load of 20 to 130.
 | The script's longest wait, with and without a profiler | 47; 52 s | 10; 15 s |
 | Its backlog | Grows | Gone about 15 s after the kill |
 
-**Still open.** The compiler's threads take 30% of each survivor's time throughout, and a backlog forms in the warm-up, before the kill. The Java client spends 13% of its time
+**Left open then.** The compiler's threads take 30% of each survivor's time throughout, and a backlog forms in the warm-up, before the kill. The Java client spends 13% of its time
 in ticking every session 40 times a second. `Coordinator.watch` walks all undecided rounds every 10 ms, which is 2 to 4% of a server that is behind.
+
+**Fixed** by the changes in [Crowds of clients](../crowds.md). On four quiet cores the longest wait was 3.9, 3.9 and 2.9 s. That is still over the 2 s of a failover, and on an overloaded
+machine the warm-up's backlog still fails the script (9.8 s).

@@ -48,6 +48,13 @@ over 0.4 s, and the wait was 3.3 s; one server's heap still grew to 1.7 GB. The 
 
 No single change will do: the install's one turn is already over 250 ms. The part has to be built beside the engine's thread and logged in pieces, and the definition not be parsed from JSON at each hop.
 
+## A shorter turn
+
+The sender now encodes the part, and an empty buffer gets no effect and no count of shared values. Those were about 40% of the install's turn in a profile. The script then showed 1.3 s on a
+quiet machine, and 3.3 and 3.4 s on one with a load of 150. Just before, it had shown 1.5 s with a load of about 100. So the machine decides more than the code, and the earlier figures are no evidence
+against dormant pipes. In that run two collections took 1.3 and 1.5 s, of which over 60% was the kernel backing fresh pages. Those without fresh pages took 0.33 and 0.37 s.
+A limit of 250 ms would need another collector as well.
+
 ## An undeploy that took 107 s to be refused
 
 A fixer saw this once, with a connector that slept in 176 MB heaps. Every undeploy unpacked the connector's whole definition, though it needs that only to tell items from tokens, and a deploy
