@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.backup.Transfers;
+import dev.tidelock.cli.local.ClusterFolder;
+import dev.tidelock.cli.local.LocalCluster;
 import dev.tidelock.client.AdminClient;
 import dev.tidelock.client.ClusterOptions;
 import dev.tidelock.client.Tidelock;
@@ -50,6 +52,10 @@ final class ClusterOption {
         Map<String, String> environment = new HashMap<>(System.getenv());
         if (addresses != null) {
             environment.put("TIDELOCK_CLUSTER", addresses);
+        } else if (environment.getOrDefault("TIDELOCK_CLUSTER", "").isEmpty()) {
+            // The cluster of a plain `up` must stay in reach when its first server is down.
+            ClusterFolder local = new ClusterFolder(Path.of(FolderOption.DEFAULT).toAbsolutePath());
+            environment.put("TIDELOCK_CLUSTER", String.join(",", LocalCluster.addressesWith(DEFAULT, local)));
         }
         ClusterOptions options;
         try {

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 final class FolderOption {
+    static final String DEFAULT = "tidelock-data";
+
     @Option(
             names = "--dir",
             paramLabel = "DIR",
-            defaultValue = "tidelock-data",
+            defaultValue = DEFAULT,
             description = "The local cluster's folder. Default: ./${DEFAULT-VALUE}")
     Path path;
 

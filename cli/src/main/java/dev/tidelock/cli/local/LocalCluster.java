@@ -89,6 +89,21 @@ public final class LocalCluster {
         }
     }
 
+    /** {@code first}, and if that is the address of the folder's first server, those of the others that are running. */
+    public static List<String> addressesWith(String first, ClusterFolder folder) {
+        List<ClusterFolder.Server> known = folder.processes().servers();
+        List<String> addresses = new ArrayList<>(List.of(first));
+        if (!known.isEmpty() && known.getFirst().address().equals(first)) {
+            LocalCluster cluster = new LocalCluster(folder, folder.layout());
+            cluster.layout
+                    .indexes()
+                    .skip(1)
+                    .filter(index -> cluster.servers.get(index).running().isPresent())
+                    .forEach(index -> addresses.add(Layout.address(cluster.layout.port(index))));
+        }
+        return addresses;
+    }
+
     /** Ends the named servers at once, as kill -9 does. */
     public static void kill(ClusterFolder folder, List<String> ids) throws InterruptedException {
         List<Daemon> servers = new LocalCluster(folder, folder.layout()).servers;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidelock.cli.e2e.Cli.Result;
+import dev.tidelock.cli.local.ClusterFolder;
 import dev.tidelock.cli.local.Layout;
+import dev.tidelock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -53,6 +55,19 @@ class LocalClusterTest {
         cli.run("status", "--connect-timeout", "200ms").exits(3);
         cli.ok("up", "--dir", folder);
         assertThat(cli.ok("take", "queue/out").lines()).containsExactly("1");
+    }
+
+    @Test
+    void theFirstServersAddressAlsoLeadsToTheOthersWhileTheyRun() throws Exception {
+        String first = "127.0.0.1:" + port;
+        ClusterFolder local = ClusterFolder.create(folder);
+        assertThat(LocalCluster.addressesWith(first, local)).containsExactly(first);
+
+        cli.ok("up", "--dir", folder, "--port", port);
+        LocalCluster.kill(local, List.of("s1", "s2"));
+
+        assertThat(LocalCluster.addressesWith(first, local)).containsExactly(first, "127.0.0.1:" + (port + 6));
+        assertThat(LocalCluster.addressesWith("127.0.0.1:0", local)).containsExactly("127.0.0.1:0");
     }
 
     @Test
