@@ -115,7 +115,8 @@ public final class TidelockException extends RuntimeException {
     static String describe(Status status) {
         Throwable cause = status.getCause();
         if (cause != null && cause.getMessage() != null) {
-            return cause.getMessage();
+            // Netty's native transport begins with the call that failed: "finishConnect(..) failed with error(-111): ".
+            return cause.getMessage().replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
         }
         String description = status.getDescription();
         return description == null ? status.getCode().name() : description;

@@ -182,7 +182,7 @@ final class Explainer implements View {
         do {
             Colouring candidate = search.colouring;
             if (candidate.failure != null) {
-                objections.add(structure(candidate.failure.fault().error() + ", so the item is to be set aside"));
+                objections.add(structure("the item is to be set aside, since " + candidate.failure.fault().error()));
                 int[] deadLetters = circuit.deadLetterEnds();
                 if (!search.flow.blame.isPut(candidate.failure.origin())
                         && IntStream.of(deadLetters).noneMatch(actual::usable)) {

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -22,10 +23,21 @@ final class Errors {
     private Errors() {}
 
     static int onBadUsage(ParameterException error, String[] arguments) {
-        print(String.valueOf(error.getMessage()), List.of(arguments));
+        print(describe(error), List.of(arguments));
         UnmatchedArgumentException.printSuggestions(error, System.err);
         Output.note("`" + error.getCommandLine().getCommandSpec().qualifiedName() + " --help` shows how to use it.");
         return Failure.BAD_INPUT;
+    }
+
+    private static String describe(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        if (error instanceof UnmatchedArgumentException unmatched
+                && !unmatched.isUnknownOption()
+                && !command.getSubcommands().isEmpty()) {
+            return "`%s` has no command '%s'"
+                    .formatted(command.getCommandSpec().qualifiedName(), unmatched.getUnmatched().getFirst());
+        }
+        return String.valueOf(error.getMessage());
     }
 
     static int report(Exception error, List<String> arguments) {

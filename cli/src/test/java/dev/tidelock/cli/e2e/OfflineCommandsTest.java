@@ -98,6 +98,7 @@ class OfflineCommandsTest {
         assertThat(cli.ok().out()).containsSubsequence("tidelock demo", "Usage", "Commands", "Exit codes");
         assertThat(cli.ok("help", "fault", "partition").out()).containsSubsequence("tidelock fault", "--one-way");
         assertThat(cli.run("stauts").exits(2).err()).contains("status");
+        assertThat(cli.run("dead", "queue").exits(2).err()).contains("`tidelock dead` has no command 'queue'");
         assertThat(cli.run("take", "a/b", "--timeout", "5").exits(2).err()).contains("--timeout", "unit");
     }
 
@@ -114,7 +115,7 @@ class OfflineCommandsTest {
     void anUnreachableClusterIsExitCodeThree() {
         String address = "127.0.0.1:" + Layout.onFreePorts(1).port();
         Result status = cli.run("status", "--cluster", address, "--connect-timeout", "200ms");
-        assertThat(status.exits(3).err()).contains(address);
+        assertThat(status.exits(3).err()).contains(address).doesNotContain("(..)");
         cli.run("put", "a/b", 1, "--cluster", address, "--connect-timeout", "200ms")
                 .exits(3);
         assertThat(cli.run("status", "--cluster", "nowhere").exits(2).err()).contains("HOST:PORT");
