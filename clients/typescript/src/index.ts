@@ -1,3 +1,5 @@
+/// <reference lib="esnext.disposable" preserve="true" />
+
 export { type Code, TidelockError } from "./errors.js";
 export { type Job, RetryLater } from "./lease.js";
 export type { ClusterOptions, SessionOptions } from "./options.js";

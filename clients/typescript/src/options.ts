@@ -37,6 +37,7 @@ export interface SessionOptions {
 /** Cluster options that have been checked and completed. */
 export class ClusterSettings {
   readonly addresses: readonly string[];
+  /** @internal */
   readonly authorityPem: Buffer | undefined;
   readonly token: string | (() => string);
   readonly connectTimeoutMs: number;
