@@ -144,6 +144,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 ## Reviews by models
 
 - [A check from outside](independent-check.md): the audit, written from the docs alone.
+- [A first use of 0.4.0](first-use.md): a model's trial from the manual alone.
 - [A review of the finished code](review.md): bugs found by reading.
 - [A check of workers, rows on disk and relays](check-of-workers-and-relays.md): runs aimed at new code.
 - [The tests that changed after 0.2.0](changed-tests.md): whether each replacement is as strict.

@@ -182,7 +182,8 @@ final class Explainer implements View {
         do {
             Colouring candidate = search.colouring;
             if (candidate.failure != null) {
-                objections.add(structure("the item is to be set aside, since " + candidate.failure.fault().error()));
+                objections.add(structure("the item is to be set aside, since "
+                        + candidate.failure.fault().error()));
                 int[] deadLetters = circuit.deadLetterEnds();
                 if (!search.flow.blame.isPut(candidate.failure.origin())
                         && IntStream.of(deadLetters).noneMatch(actual::usable)) {

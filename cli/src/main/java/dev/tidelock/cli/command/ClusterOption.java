@@ -54,7 +54,8 @@ final class ClusterOption {
             environment.put("TIDELOCK_CLUSTER", addresses);
         } else if (environment.getOrDefault("TIDELOCK_CLUSTER", "").isEmpty()) {
             // The cluster of a plain `up` must stay in reach when its first server is down.
-            ClusterFolder local = new ClusterFolder(Path.of(FolderOption.DEFAULT).toAbsolutePath());
+            ClusterFolder local =
+                    new ClusterFolder(Path.of(FolderOption.DEFAULT).toAbsolutePath());
             environment.put("TIDELOCK_CLUSTER", String.join(",", LocalCluster.addressesWith(DEFAULT, local)));
         }
         ClusterOptions options;

@@ -35,7 +35,9 @@ final class Errors {
                 && !unmatched.isUnknownOption()
                 && !command.getSubcommands().isEmpty()) {
             return "`%s` has no command '%s'"
-                    .formatted(command.getCommandSpec().qualifiedName(), unmatched.getUnmatched().getFirst());
+                    .formatted(
+                            command.getCommandSpec().qualifiedName(),
+                            unmatched.getUnmatched().getFirst());
         }
         return String.valueOf(error.getMessage());
     }
