@@ -43,6 +43,7 @@ public final class Footprint {
 
     private final Catalog catalog;
     private final Map<Integer, Long> byShard = new HashMap<>();
+    private final Map<String, Long> byServer = new HashMap<>();
     private long all;
     private long namesBytes;
     private int names;
@@ -50,6 +51,12 @@ public final class Footprint {
     public Footprint(Catalog catalog) {
         this.catalog = catalog;
         catalog.deployments().stream().forEach(this::add);
+        for (Shard shard : catalog.dataShards()) {
+            Long bytes = byShard.get(shard.id());
+            if (bytes != null) {
+                shard.holders().forEach(server -> byServer.merge(server, bytes, Long::sum));
+            }
+        }
     }
 
     public static long of(Part part) {
@@ -116,10 +123,7 @@ public final class Footprint {
     }
 
     public long on(String server) {
-        long own = catalog.dataShards().stream()
-                .filter(shard -> shard.holders().contains(server))
-                .mapToLong(shard -> byShard.getOrDefault(shard.id(), 0L))
-                .sum();
+        long own = byServer.getOrDefault(server, 0L);
         return own + Math.max(0, all - own) / LAYOUT_SHARE + namesBytes;
     }
 
