@@ -10,3 +10,4 @@
 One cluster of 80 answers all three.
 
 It did not answer the last: 13 idle servers fill a two-core machine. **A second cluster** of 80 eight-core machines asks whether anything but processor time stops 1,000 shards.
+**A third**, like the first, asks whether the fixes to the balancer, the restart and the engine's thread are enough.
