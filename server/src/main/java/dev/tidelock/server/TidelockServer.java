@@ -154,7 +154,8 @@ public final class TidelockServer implements AutoCloseable {
             boolean servesOtherMachines = !addresses.grpc().getAddress().isLoopbackAddress();
             if (warmUp != null) {
                 var stopping = new AtomicBoolean();
-                boolean restarted = member.holdsCopies();
+                // A local cluster is not used until it is ready, so there the order gains nothing.
+                boolean restarted = servesOtherMachines && member.holdsCopies();
                 Thread thread = Thread.ofPlatform()
                         .daemon()
                         .name("tidelock-drill")
