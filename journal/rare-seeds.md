@@ -95,7 +95,7 @@ Two of the ten were no fault of the engine: a steady load outran a disk with a c
 | Seeds | Result |
 |---|---|
 | `calm 1 1000000`, with only patience and the reads mended | None fails. |
-| `calm` again, on later code: the first 270,000 | **264905, not mended.** Two regions each hold one end of a buffer as a reason, and need the other's. Their rounds stand still for over 2 s. Wait-die should rule that out, and why it does not is unknown. |
+| `calm` again, on later code: the first 270,000 | 264905: two regions' rounds waited for each other's buffers for over 2 s. One coordinator did not know that it relied on a buffer, since a far `lossy` finds that full by itself. It now counts on that, so wait-die applies. |
 | `engine`, 35,000; `straight`, 3,000; `folded`, 5,000; `patient`, 4,000 | None fails. |
 | `timed`, 23,000 | 6044, 11134 and 20823, as above |
 | `keyed`, 20,000 | 17993. By reading, the jobs of two keys left in another order than the checker's model has, though each key's were in order. It has been mended since. |

@@ -177,7 +177,9 @@ public final class Coordinator {
         for (Hold hold : holds) {
             LiveEnd end = hold.end();
             mayRelyOnAbsence |= Sight.mayBeAbsence(hold);
-            reliesOnBuffers |= hold.role() == Hold.Role.REASON && !end.kind().port() && end.kind() != End.Kind.CELL;
+            // The home of a buffer behind a lossy makes it a reason if it is full.
+            boolean mayBeReason = hold.role() == Hold.Role.REASON || end.definition.lossy();
+            reliesOnBuffers |= mayBeReason && !end.kind().port() && end.kind() != End.Kind.CELL;
             hasOptions |= hold.optional() && !end.definition.lossy();
             if (end.isHeld() && end.lastRound != round.id.number()) {
                 round.predecessors.add(requireNonNull(undecided.get(end.lastRound)));

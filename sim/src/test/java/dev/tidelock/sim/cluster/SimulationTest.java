@@ -82,8 +82,8 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                9869, 18550, 27793, 98947, 105204, 200614, 234099, 265760, 355117, 371534, 485959, 522639, 644221,
-                689453, 954627, 995019
+                9869, 18550, 27793, 98947, 105204, 200614, 234099, 264905, 265760, 355117, 371534, 485959, 522639,
+                644221, 689453, 954627, 995019
             })
     void soDoTheRareOnes(long seed) {
         assertThat(Seeds.run(Simulation::runCalm, seed, 1).failures()).isEmpty();
