@@ -43,9 +43,14 @@ Quarter Quaymark at 15,000, with and without the changes to servers and ticks, s
 |---|---|---|---|---|---|
 | With rarer pings alone | 148 ms | 53 ms | 5.9 s | 1,737 ms | 6.5 |
 | With spaced wake-ups, and two settings that were not kept: both standbys, and frames 2 ms apart | 114 | 46 | 6.2 | 1,344 | 9.4 |
+| Without those two, and with a third of the writers' gap in a crowd. Kept. | 121 | 26 | 4.6 | 836 | 6.4 |
+| The same with eight collector threads for four. Not kept. | 112 | 30 | 4.6 | 1,155 | 6.4 |
+
+None held. The shorter gap brought calm seconds down to a p99 of 61 to 86 ms, but the busiest engines rose from 64% to 76%, and other seconds reached 250 to 920 ms. Those were not explained.
+The last two rows also have half an hour of other changes.
 
 Two more runs lost 6 and 8 cores to the virtual machine's host, and had a p50 of 90 and 172 ms. That may have been the backing of fresh pages.
 
-**What is left.** The tail is made of cut steps, whose p50 is 48 to 78 ms, that meet one of the cluster's 28 ms collections or a writer's gap of 20 ms.
+**What is left.** A calm second's tail is made of cut steps. The cluster also has a collection of 20 to 28 ms about every second.
 After a kill, the sockets close in 0.1 s and the new leader has built its 300 parts by 0.3 s. Then one server opens 1,333 streams, renegotiates every cut region and catches up, in code
 that is being compiled again. No single part of that is over a tenth. Streams and an engine that stand ready at a follower would remove most of it.
