@@ -45,7 +45,7 @@ def counters(c: Cluster) -> Verdict:
 
 
 def full_of_bytes(c: Cluster) -> Verdict:
-    c.deploy("queue", "(in, out) { fifo<1000000>(in, out) }")
+    c.try_deploy("queue", "(in, out) { fifo<1000000>(in, out) }", "--max-bytes", "50MB").check()
     seq = 1
     while c.put("queue/in", "shop", seq, f"{seq}" + "x" * 1_000_000, timeoutMs=3000).ok:
         seq += 1
