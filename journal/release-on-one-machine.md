@@ -38,3 +38,15 @@ So from the second on, 96 GiB was written and freed before the runs. That did no
 | | `tenfold` at 120,000, a trial build, with a kill | 30 + 26 | p99 2,834 | 7.9 |
 | | Queue at 400,000; with the JVM's usual inlining | 15 + 20 | p99 881; 395. A commit took 8. | |
 | | `funnel`, steps | 15 + 8 | 59,058 and 61,937, and 58,387 and 58,628 with 0.3.0 | 0.3 |
+| 6, bdd9252 | `sieve` at 200,000, three times | 20 + 60 | p99 35; 33; 30, worst 93 | 0.2; 0.1; 0 |
+| | `delta` at 225,000; `spray` at 4,500; `sieve` at 450,000 | 10 + 12 | 120,000; 4,484; 496,000 completed, the last while catching up | |
+| | `tenfold` at 120,000, two [trial builds](crowds.md#on-32-cores), with a kill | 30 + 26 | Each second's p99 70 to 251; 61 to 922. Longest wait 1,155; 836. | |
+| 7, 432cf87 | `billing` at 40,000, on 12 cores | 20 + 600 | p99 86, worst 746. Drained in 8, 13 and 14 s. | 3.8 |
+| | Beside it on the other cores, `hot` at 450,000, twice | 20 + 60 | 444,000; 244,000 completed | 1.3; 6.1 |
+| | Beside it, `hot-cut` at 170,000, twice | 20 + 60 | 149,000; 91,000 completed | 4.2; 6.6 |
+| | Beside it, `quarter` at 75,000, twice | 30 + 60 | 66,000; 70,000 completed | 6.1; 5.3 |
+| | Beside it, `library-jobs` at 80,000 | 20 + 20 | p99 42, delivery's 155 | Not recorded |
+| 8, 053fc95 | Quaymark at 120,000: now; 0.3.0; the baseline | 16 + 10 | p99 54; 64; 91 | 0.5; 0.8; not recorded |
+| | Quaymark at 450,000, three times | 30 + 60 | p99 69; 68; 67, worst 212; 91; 174. A put took 34 to 35 µs. | 0.2; 0; 0 |
+| | The same at 1a64cea, between them | 30 + 15 | p99 91, worst 114. A put took 33 µs. | 0.2 |
+| | Quaymark at 900,000 | 15 + 10 | 743,000 completed | |
