@@ -31,6 +31,7 @@ final class WaitingPuts {
     /** The pool hears only of changes of this size, so that ordinary requests take no lock. */
     private static final long STRIDE_BYTES = 128 << 10;
 
+    /** A request's bytes, and those of its seqs that are unanswered. An answered one among them would hide a missing next put. */
     private record Run(long firstSeq, long lastSeq, long bytes) {}
 
     private final SharedPool requests;
@@ -134,8 +135,13 @@ final class WaitingPuts {
     private void releaseUpTo(long seq) {
         nextSeq = Math.max(nextSeq, seq + 1);
         if (areTreesEmpty()) {
-            while (!inOrder.isEmpty() && inOrder.element().lastSeq() <= seq) {
-                change(-inOrder.remove().bytes());
+            while (!inOrder.isEmpty() && inOrder.element().firstSeq() <= seq) {
+                Run run = inOrder.remove();
+                if (run.lastSeq() <= seq) {
+                    change(-run.bytes());
+                } else {
+                    inOrder.addFirst(new Run(seq + 1, run.lastSeq(), run.bytes()));
+                }
             }
             return;
         }

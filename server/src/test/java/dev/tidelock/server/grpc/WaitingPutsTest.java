@@ -8,8 +8,10 @@ import dev.tidelock.client.proto.Opened;
 import dev.tidelock.client.proto.Puts;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.ports.Completions;
 import dev.tidelock.server.ports.PortResponse;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,9 +60,33 @@ class WaitingPutsTest {
         assertThat(greedy.hasRoom()).isFalse();
     }
 
+    @Test
+    void aStreamIsReadWhenItsNextPutIsRejectedAfterTheStartOfItsRequestHasCompleted() {
+        greedy.add(puts(1, 3), 10);
+        greedy.add(puts(4), 2 * MEBIBYTE);
+        greedy.answered(completed(1));
+        assertThat(greedy.hasRoom()).isFalse();
+
+        greedy.answered(PortResponse.of(Response.newBuilder()
+                .addNotCompleted(NotCompleted.newBuilder().setSeq(2).setRejected(Failure.TOO_MANY.error("no room")))
+                .build()));
+        assertThat(greedy.hasRoom()).isTrue();
+
+        greedy.add(puts(2), 10);
+        assertThat(greedy.hasRoom()).isFalse();
+        greedy.answered(completed(4));
+        assertThat(budget.usedBytes()).isZero();
+    }
+
     private static List<Puts> puts(long seq) {
-        return List.of(
-                Puts.newBuilder().setFirstSeq(seq).addValues(ByteString.EMPTY).build());
+        return puts(seq, 1);
+    }
+
+    private static List<Puts> puts(long firstSeq, int count) {
+        return List.of(Puts.newBuilder()
+                .setFirstSeq(firstSeq)
+                .addAllValues(Collections.nCopies(count, ByteString.EMPTY))
+                .build());
     }
 
     private static PortResponse completed(long seq) {
