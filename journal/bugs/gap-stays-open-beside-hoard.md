@@ -9,7 +9,7 @@ the repeat. Only another completion could have corrected that. The fault came wi
 
 **Fix.** A partly answered request keeps only its unanswered seqs. Test: `WaitingPutsTest.aStreamIsReadWhenItsNextPutIsRejectedAfterTheStartOfItsRequestHasCompleted`.
 
-**Evidence.** It was found by reading, and no stalled server was examined. It fits the third stall: the engine had not rejected that put while it was next, the buffer had met no limit, and a put over HTTP completed.
+**Evidence.** It was found by reading. A build without the fix then stalled at seq 373, and printed that seqs 357 to 372 were unanswered, though they had completed. That also fits the third stall: the engine had not rejected that put while it was next, the buffer had met no limit, and a put over HTTP completed.
 
 **Not the client.** The Java `Session` sends again only at the very tick at which its back-off ends. But each response wakes it, and it sleeps through no tick of a back-off.
 
