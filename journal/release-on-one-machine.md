@@ -50,3 +50,8 @@ So from the second on, 96 GiB was written and freed before the runs. That did no
 | | Quaymark at 450,000, three times | 30 + 60 | p99 69; 68; 67, worst 212; 91; 174. A put took 34 to 35 µs. | 0.2; 0; 0 |
 | | The same at 1a64cea, between them | 30 + 15 | p99 91, worst 114. A put took 33 µs. | 0.2 |
 | | Quaymark at 900,000 | 15 + 10 | 743,000 completed | |
+| 9, 4f38332 | `delta` at 90,000, twice | 15 + 60 | p99 41; 48, worst 74; 148 | 0.2; 0.1 |
+| | `hot` at 450,000, twice, on 16 cores | 20 + 60 | p99 75; 38, worst 101; 54 | |
+| | Beside it on the other cores, `quarter` at 75,000 | 25 + 60 | p99 69; 76, worst 241; 313 | |
+| | `spray` at 2,000, twice | 20 + 60 | p99 58; 52, worst 86; 81 | |
+| | Beside it on the same cores, `hot-cut` at 170,000 | 20 + 60 | p99 196; 218, worst 231; 272 | |
