@@ -11,3 +11,56 @@ One cluster of 80 answers all three.
 
 It did not answer the last: 13 idle servers fill a two-core machine. **A second cluster** of 80 eight-core machines asks whether anything but processor time stops 1,000 shards.
 **A third**, like the first, asks whether the fixes to the balancer, the restart and the engine's thread are enough.
+
+All runs had three sites, TLS and default settings, and none that was checked had a violation. Load came from 18 machines. Times are in ms.
+[The manual](../docs/real-machines.md) has the last run of each kind.
+
+## Quaymark
+
+| Commit | Offered | Warm-up, measured (s) | p99 | Worst client's p99 | What happened |
+|---|---|---|---|---|---|
+| 25f353e | 400,000 | 60, 40 | 4,489 | 6,357 | New servers. The hottest `clearance` was 8 s behind after the warm-up, and caught up 30 s later. |
+| | 600,000 | 50, 60 | 70 | 113 | Held |
+| | 600,000 | 60, 600 | 77 | 3,490 | The hottest `dispatch` [stayed on a slowed machine](balancing.md#a-large-part-on-a-slowed-machine). |
+| | 800,000 | 60, 60 | 5,243 | 12,452 | The load began 25 s late by mistake. It cleared that backlog at about 900,000, and the median load machine's p99 was then 66. |
+| | 1,000,000 | 60, 40 | 21,758 | 23,069 | 973,000 completed. Only the hottest `manifest` and `clearance` kept falling behind. |
+QUAYROWS
+
+At 600,000 the mean server took 0.47 of a core, and its machine 1.06. At a million they took 0.54 and 1.21, so the cost is mostly for each message and not for each put.
+
+**What gives out is the hottest `manifest`'s uplink**, at about 60,000 puts a second: that connector's share of 690,000. Its leader then sent 74 MB/s, with over a megabyte queued for each follower and 1% sent again.
+Its followers fed the readers, so two copies of each item are the least that it can send. In the run at 800,000 another machine passed 70,000, so the limit differs by machine.
+
+**Wrong guess, for the second time:** that a `clearance` which stuck at 28,000, with no thread over 45%, was held back by its buffer of 1,024 places. Six ran alone at once, offered 70,000 each.
+Three with 1,024 places passed 33,000 to 76,000 in the sampled seconds after the ramp, and three with 65,536 passed 35,000 to 68,000. The stuck one's load machine was losing 0.9 of a core to its host; that it was the cause is not shown.
+
+## Twelve machines
+
+Six clusters of twelve ran at once at 60,000, with 60 s of warm-up and 50 measured. Each figure is one cluster's p99, and clusters differ by as much as the options do.
+
+| Option | p99 |
+|---|---|
+| As it was | 132, 118 |
+| An engine never gets a thread of its own | 142, 110, 103 |
+| That, and writers gather for twice as long | 107, 114, 113 |
+| That, with a longest gap of 16 ms instead of 10 | 102 |
+
+An engine left the loop once it worked 30% of the time, and waiting for a core counted as work. Where the tunnels take the other core, a second thread only adds hand-overs. Only processor time counts now.
+The longer waits were not kept, since they gained nothing that these runs can see. A machine handles 7,500 packets a second for its 100 clients, and its tunnels take more than its server.
+At 90,000 and 120,000 (d02ddbf) all completed by the end, and the median second's p99 was about 170 and 210.
+
+Five of 18 such runs did not start. Where the cause was read, one process's deploy was overtaken by another's identical one, and `bench` gave up. It now asks again.
+
+## A power cut
+
+At d02ddbf the last shard had a leader 11 s after the start. In a profile of the first 9 s, the compiler took 4.2 s of the two cores, and reading the logs 1.8, over half of it in touching fresh memory for entries that a snapshot covers.
+The made-up requests that warm a server ran meanwhile. They now wait, and covered entries share one buffer. The two were not timed apart.
+
+## A thousand shards
+
+| Machines | Result |
+|---|---|
+| 80 with two cores | Not healthy after 4 minutes. Each server took a tenth of a core, and the catalog's leader lost 6,400 connections. |
+| 80 with eight cores | Healthy after 52 s. Deploying Quaymark took 150 s, and then it held 60,000. |
+
+Each deploy took a second of the catalog's leader. By reading, the check of memory summed all shards for each server; it is linear now, and was not timed again.
