@@ -115,6 +115,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Paying for each batch](pay-per-batch.md): work for each message in place of each put.
 - [Runs of steps](runs-of-steps.md): many like steps as one.
 - [Runs of steps on 80 small machines](runs-on-small-machines.md): whether the gain carries over.
+- [Earlier figures from separate machines](earlier-real-machines.md): those of 0.1.0 and 0.2.0.
 - [Release 0.4.0 on separate machines](release-on-small-machines.md): 600,000 puts a second, faults, and what gives out next.
 - [What limits Quaymark on one machine](limits-of-one-machine.md): idle cores and slow seconds.
 - [Followers feed a hot connector's readers](follower-delivery.md): sparing the leader's network.

@@ -114,7 +114,7 @@ The baseline has no `benchmarks/local`, so run `up`, `bench` and `down` yourself
 
 ## When something fails
 
-[Promises](client-failover.md#waits-that-were-measured-with-030-and-earlier) has the waits on one machine, and [On separate machines](../docs/real-machines.md#when-a-machine-fails) those at 240,000 a second.
+[Promises](client-failover.md#waits-that-were-measured-with-030-and-earlier) has the waits on one machine, and [On separate machines](earlier-real-machines.md#when-a-machine-fails) those at 240,000 a second.
 
 ## Other shapes, HTTP and the command line
 

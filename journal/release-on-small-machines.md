@@ -24,7 +24,8 @@ All runs had three sites, TLS and default settings, and none that was checked ha
 | | 600,000 | 60, 600 | 77 | 3,490 | The hottest `dispatch` [stayed on a slowed machine](balancing.md#a-large-part-on-a-slowed-machine). |
 | | 800,000 | 60, 60 | 5,243 | 12,452 | The load began 25 s late by mistake. It cleared that backlog at about 900,000, and the median load machine's p99 was then 66. |
 | | 1,000,000 | 60, 40 | 21,758 | 23,069 | 973,000 completed. Only the hottest `manifest` and `clearance` kept falling behind. |
-QUAYROWS
+| 53a8423 | 600,000 | 120, 600 | 88 | 153 | Held, on other machines, with the balancer's fix. It made 75 moves meanwhile. |
+| | 700,000 | 70, 60 | 35,914 | 39,322 | The hottest `manifest` passed about 50,000, and the hottest `clearance` 24,000. |
 
 At 600,000 the mean server took 0.47 of a core, and its machine 1.06. At a million they took 0.54 and 1.21, so the cost is mostly for each message and not for each put.
 
@@ -49,12 +50,40 @@ An engine left the loop once it worked 30% of the time, and waiting for a core c
 The longer waits were not kept, since they gained nothing that these runs can see. A machine handles 7,500 packets a second for its 100 clients, and its tunnels take more than its server.
 At 90,000 and 120,000 (d02ddbf) all completed by the end, and the median second's p99 was about 170 and 210.
 
-Five of 18 such runs did not start. Where the cause was read, one process's deploy was overtaken by another's identical one, and `bench` gave up. It now asks again.
+The two clocks were then compared on six more clusters, after 80 s of warm-up. Each then ran `hot-cut` alone, offered 80,000 for 30 s.
+
+| An engine's share is of | Quaymark's p99 | `hot-cut` completed, in thousands |
+|---|---|---|
+| Elapsed time | 141, 122, 108 | 44, 57, 52 |
+| Processor time (kept) | 124, 96, 116 | 52, 33, 46 |
+
+So it may trade a hot connector's rate for the tail of many small ones; both differences are within the clusters' own. The run with the clusters swapped was lost: they were given back after a fetch that had failed.
+Processor time stays because that build held 600,000 for 10 minutes.
+
+Five of the first 18 runs did not start. Where the cause was read, one process's deploy was overtaken by another's identical one, and `bench` gave up. It now asks again.
+
+## `tenfold`
+
+| Commit | Warm-up, measured (s) | The median load machine's p99, late in the run | Moves |
+|---|---|---|---|
+| d02ddbf | 50, 130; not checked | 160 to 215 | 800 |
+| 53a8423, with [cheaper idle parts and clients](crowds.md) | 90, 240 | 125 to 176 | 692 |
+
+A machine handles 9,000 packets a second for its 150 clients, against 4,200 under Quaymark at twice the rate. Most clients put or take under 50 items a second, so longer gathering has little to gather.
+
+## Failovers
+
+| Longest wait: hottest uncut, cut | kill -9 | Cut off | Takes its shard back after a restart |
+|---|---|---|---|
+| 25f353e, after 20 minutes of load | 253, 336 | 545, 729 | 350, 268 |
+| 53a8423, on other machines, beside backlogs | 377, 416 | 647, 1,958 | 469, 979 |
+
+The second is worse throughout. The build, the machines and the load all differ, so it is not known which is the cause.
 
 ## A power cut
 
 At d02ddbf the last shard had a leader 11 s after the start. In a profile of the first 9 s, the compiler took 4.2 s of the two cores, and reading the logs 1.8, over half of it in touching fresh memory for entries that a snapshot covers.
-The made-up requests that warm a server ran meanwhile. They now wait, and covered entries share one buffer. The two were not timed apart.
+The made-up requests that warm a server ran meanwhile. They now wait, and covered entries share one buffer. With both, the first shards led 1 s sooner, and the last 2 s later, on other machines with longer logs. **No gain is shown.**
 
 ## A thousand shards
 

@@ -93,4 +93,4 @@ $ mvn -pl cli -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest='e2e/fault
 ```
 
 A killed process leaves its writes in the page cache, so these tests cannot show that fsync is called. Only cutting a machine's power does:
-see [Power loss](../docs/real-machines.md#power-loss).
+see [Power loss](earlier-real-machines.md#power-loss).
