@@ -231,3 +231,25 @@ A model reviewer that had written none of them read the changed tests and oracle
 
 `WaitBound` rightly skips a put that an expression refused, since it went to nobody. `Vigil` rightly skips a port that saves nothing after a change: the list of saving ports may have more than it needs,
 depending on the placement, and `SavingPortsTest` checks that none has too few. `Connection` treats a session whose failure is yet to be told like one that has ended.
+
+## From 25f353e0 to release 0.4.0
+
+A model reviewer read these, and ran none against a planted bug. It had written none of them, but its own fix of job tickets caused the change to `ArchitectureTest`.
+
+| Less strict | Now |
+|---|---|
+| `backlog_stops_before_full_disk` went from `fixed` to `open`, since a writer stalled in some runs. | Restored, with [a fix](bugs/gap-stays-open-beside-hoard.md). The script is unchanged. |
+| `folded_order_and_blame` waits until the leads are back before it takes. | **Not restored.** Its timing changed after it had failed in three runs of four, and it no longer sees the order during a handover. The README names that gap only for failovers. |
+| `WaitBound` does not ask whether a buffer's item passed an older request, if the same look found a new dead letter. | The old rule was wrong for the letter itself. The new one also excuses the region's other buffers in that look. Not narrowed. |
+| `ArchitectureTest` lets `Table.newSerial` read the time of day. | Not restored: a serial is only compared for equality. Another model made and judged this change. |
+| Two folded seeds in five draw deep trees in place of the old shapes. | The old shapes get fewer seeds, and the new ones had none. |
+
+| As strict, or stricter | Why |
+|---|---|
+| `InboxTest` has three cases for six, and `FairQueueTest` another call. | Frames no longer wait in the inbox. The skipped case is asserted, and `ExpectedRequestsTest` has the rule on real engines. None reaches the limit of 64 MiB on held messages. |
+| `WaitBound` only pauses for a stalled read, and `ProgressOracle` knows a join's partners. | Both excuse less. The new timed seeds for keyed buffers use no disk. |
+| `StoredFormatsTest` asks only that sample 5's first item is sealed. | Samples 1 to 4 are checked as before, and every part's contents are now compared. |
+| `ServerLoopTest` computes where it slept. | Sleeping no longer counts as work on two cores, which it also asserts. |
+| `failover_many_clients` takes its limit as an option. | The default is the same, and is now a `fixed` case. |
+| `figures_mislead` deploys with `--max-bytes`. | The default limit that it filled is gone. Its assertion is the same. |
+| `large_chunks_stop_restore` and `small_follower_of_large_leader` | Both have a harder load. |

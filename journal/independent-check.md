@@ -440,6 +440,52 @@ A model that had not written [runs of steps](runs-of-steps.md) read their code, 
 
 No real run was seen to end a prefix inside a run. None had a `resume` or a restore, or aimed at feeds or the fixed limits of memory.
 
+## The check of release 0.4.0
+
+A model that had written none of the code read the changes from 25f353e0 to 3965ca05, and those for upgrades, certificates, restored generations, blame, joins and workers' names.
+It then checked these promises on real servers. Its four cores were shared, and the machine's load was 55 to 260, so the waits say little.
+
+| Promise | Evidence |
+|---|---|
+| 1 to 3, and one outcome for each request | Histories of streams, HTTP batches, folds and keyed buffers |
+| 4, and the rules for waiting | The audit's `presences` |
+| Earlier releases' folders open whole, and a roll refuses nothing. | Upgrades under load and kills |
+| A session, generation or ticket from before `restore` or `adopt` does nothing. | Scripts, for HTTP and each library |
+| 5 to 7 | Not checked, beyond what the audit reports |
+
+Found, both by reading:
+
+27. **[An old ticket finished another job](bugs/old-ticket-finishes-other-job.md)**, after `adopt` or a second restore. The checker fixed it, so that fix has had no independent check. Step ids still come again there.
+28. **A server started on a key that was not its certificate's**, logged nothing, and failed every handshake. So does 0.3.0. The checker made it refuse to start.
+
+| Run | Code | Result |
+|---|---|---|
+| `old_ticket_finishes_other_job`, both ways | 3eebe631 | **Both wrong.** A first try had no verdict, from a fault of the script. |
+| The same | With the fix; `adopt` also on 053fc952 | Clean |
+| `upgrade_under_load` from 0.1.0, 0.2.0 and 0.3.0, seeds 401 to 403 and 501 to 503 | 3eebe631 and 053fc952 | All six clean |
+| `old_folders_are_adopted` (0.1.0, 0.3.0), `upgrade_discards_two_copies`, `old_status_fails`, `status_shows_old_release` | 4ee615b3 | Clean |
+| `rolling_upgrade` | 3eebe631 | No violation, refusal or unknown. **It failed its limit:** a put waited 791 ms. |
+| The same | 053fc952 | **No verdict:** its 240 s of load ended before the roll. |
+| `certificates_are_renewed` | 3eebe631 and b280df63 | Both clean. A third, on 053fc952, had not ended when this was written. |
+| `sessions_across_restore`, four runs; `resume_after_restore` | 0f3cb442 to 053fc952 | Clean |
+| `dead_letters_go_back`, `erased_worker_repeats_report`, `lossy_passes_take_in_backlog` | 4ee615b3 or b280df63 | Clean |
+| `runs_under_faults --batches`, seeds 41 and 42 | 4ee615b3 and 053fc952 | Clean: 1,148,706 operations and 1,176,038 repeats. A first try began during a build. |
+| Batches by hand, with gaps, conflicts, old generations and 300 MB on 256 MB heaps | 4ee615b3 | As documented. A first try began during that build too. |
+| `folded_histories`, now with trees over three shards, through faults; through changes; through a restore | c2f66997; 053fc952 twice | Clean. The first try with changes had no verdict: no server answered a deploy in time, at a load of 214. |
+| `keyed_under_faults` | b280df63 and 053fc952 | Clean: 29,748 operations |
+| `bench` with 2,250 clients through four faults, then `verify` | 53a8423e | Clean. **A put waited 6.4 s.** |
+| The audit's probes, seed 10400 | b280df63 | Clean |
+| `presences`, seed 10404 | b280df63 | No broken promise in 75,699 requests. **Exit 4:** three waits of up to 2.37 s after a pause. |
+| `presences`, seed 10504 | 053fc952 | **No verdict:** see below. |
+| The audit with old and empty disks, seed 10403 | 8bf98326 | No wrong answer in 298,162 requests. **Exit 1:** `up` gave up after 78 s in the sixth of eight faults, and 206 time limits were missed, with waits of up to 5.85 s. |
+| `kill-all`, seed 10405, with the new compiler flags and the old | 8bf98326 | No broken promise, and 50 s each. **Exit 4** with the new, for 61 late reads and answers, and 0 with the old. One pair proves nothing. |
+
+In 10504, a `kill-all` took 73 s, which outlasted the readers' timeouts. The library rightly gave an unknown take's item to the next caller, and the audit's client took that for an error.
+Its record, judged as it is, has 486 reports. All 174 of a passed-over take are at the four connectors whose readers had so ended. Elsewhere it reports only requests that were open when the audit stopped,
+and one step whose take was among those. The audit's client is not mended.
+
+`recover` was read, and not run. No run had 3965ca05, the last change to the product. The checker had read that code for the stall which it mends, and missed the cause.
+
 ## Wrong guesses
 
 - The first probe of order sent requests 0.7 s apart, and three times saw a merger across sites serve an older writer last, each time on
