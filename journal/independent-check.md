@@ -466,12 +466,13 @@ Found, both by reading:
 | `old_folders_are_adopted` (0.1.0, 0.3.0), `upgrade_discards_two_copies`, `old_status_fails`, `status_shows_old_release` | 4ee615b3 | Clean |
 | `rolling_upgrade` | 3eebe631 | No violation, refusal or unknown. **It failed its limit:** a put waited 791 ms. |
 | The same | 053fc952 | **No verdict:** its 240 s of load ended before the roll. |
-| `certificates_are_renewed` | 3eebe631 and b280df63 | Both clean. A third, on 053fc952, had not ended when this was written. |
+| `certificates_are_renewed` | 3eebe631 and b280df63 | Both clean. So was a third, on 053fc952. |
 | `sessions_across_restore`, four runs; `resume_after_restore` | 0f3cb442 to 053fc952 | Clean |
 | `dead_letters_go_back`, `erased_worker_repeats_report`, `lossy_passes_take_in_backlog` | 4ee615b3 or b280df63 | Clean |
 | `runs_under_faults --batches`, seeds 41 and 42 | 4ee615b3 and 053fc952 | Clean: 1,148,706 operations and 1,176,038 repeats. A first try began during a build. |
 | Batches by hand, with gaps, conflicts, old generations and 300 MB on 256 MB heaps | 4ee615b3 | As documented. A first try began during that build too. |
 | `folded_histories`, now with trees over three shards, through faults; through changes; through a restore | c2f66997; 053fc952 twice | Clean. The first try with changes had no verdict: no server answered a deploy in time, at a load of 214. |
+| `merged_bad_puts_cost_good_items` | 053fc952 | Clean |
 | `keyed_under_faults` | b280df63 and 053fc952 | Clean: 29,748 operations |
 | `bench` with 2,250 clients through four faults, then `verify` | 53a8423e | Clean. **A put waited 6.4 s.** |
 | The audit's probes, seed 10400 | b280df63 | Clean |
