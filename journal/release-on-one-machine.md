@@ -55,3 +55,12 @@ So from the second on, 96 GiB was written and freed before the runs. That did no
 | | Beside it on the other cores, `quarter` at 75,000 | 25 + 60 | p99 69; 76, worst 241; 313 | |
 | | `spray` at 2,000, twice | 20 + 60 | p99 58; 52, worst 86; 81 | |
 | | Beside it on the same cores, `hot-cut` at 170,000 | 20 + 60 | p99 196; 218, worst 231; 272 | |
+
+## `hot-cut` and `quarter` alone again
+
+Their misses came beside other clusters, and with a later build. So each ran twice more by itself at afbfda3, with no core stolen. All four held, so the build was not the cause.
+
+| Workload | p99 | Worst second |
+|---|---|---|
+| `hot-cut` at 170,000 | 42, 33 | 68, 48 |
+| `quarter` at 75,000 | 52, 61 | 95, 160 |
