@@ -73,6 +73,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Fair turns](fair-turns.md): a costly connector does not stop its neighbours.
 - [Backlogs on disk](backlogs-on-disk.md): buffers that outgrow the heap.
 - [Chunks on copies](chunks-on-copies.md): a copy that has the log but lacks files.
+- [Chunks before snapshots](chunks-before-snapshots.md): keeping each item on two disks while copies catch up.
 - [Backlogs in moves, changes and backups](backlogs-in-transit.md): the files travel too.
 - [The disk's limits](disk-limits.md): holding writers back before a disk fills.
 - [Showing backlogs](showing-backlogs.md): what an operator sees.

@@ -11,7 +11,7 @@ Only the chosen options were built. The others were judged by reasoning.
 
 | Matter | Rejected | Chosen |
 |---|---|---|
-| When to fetch | Before the fetched snapshot counts, as first planned. The group would have two logs for the whole transfer, the snapshot would go stale meanwhile, and its source would have to pin it. | Afterwards. A copy fetches whatever its state lists and its disk lacks. It votes meanwhile, and counts as behind. |
+| When to fetch | After the fetched snapshot counts, as 0.4.0 did. The group had its third log back sooner, but [one lost disk could lose items](bugs/snapshot-drops-second-copy.md). | [Before](chunks-before-snapshots.md). A copy also fetches whatever its state lists and its disk lacks. |
 | Moves | Leased pins on the target, before anything is logged. A restart loses the pins, and a lease is a guess at how long a move takes. | The same rule. The target lists the chunks, and the source goes on listing them until the target has them. Only a backup's capture needs a pin. |
 | A snapshot while a chunk is missing | Refusing it, as the core did. One chunk that is lost everywhere would make the log grow for ever. | It saves what the log could still rebuild, and goes ahead. |
 | A slow follower | Blocking in `save`, which runs on the server's loop. | The applier hands over no more records while eight chunks are unwritten. They wait in the log. |
@@ -54,6 +54,7 @@ A copy keeps the chunks of its [backlogs](backlogs-on-disk.md#the-rules-as-built
 |---|---|
 | Each copy writes a sealed chunk from its own memory, and saves its chunks before each snapshot. | Until then the log has the items. A follower with eight large or 64 small chunks unwritten applies no more records. |
 | `ChunkRepair` fetches what a copy lists and lacks, from any copy of any shard. | One path serves catch-up, damage and moves. The files are its only record of progress. |
-| A copy that lacks chunks votes, and may lead, but counts as behind. | The group has its third log back within seconds. A leader fetches what it needs on demand. |
+| A fetched snapshot stays a draft until its chunks are saved. | A copy that acknowledges a record has all the items up to it. |
+| A copy that lacks chunks through damage or a move votes, and may lead, but counts as behind. | A leader fetches what it needs on demand. |
 | After a snapshot, a copy deletes the chunks that neither it nor the live state lists, and that nothing pins. | `Compaction` takes a snapshot early when that frees space. A restarted copy deletes nothing until it has replayed its log. |
 | `BacklogLimiter` lets a buffer keep 16 times the room that is left on its shard's fullest disk. | The largest backlog stops first, and no shard need know of another's. |

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a group replicates. Calls come one at a time, in order with the group's {@link Group.Completion}s, on the
@@ -27,6 +28,22 @@ public interface StateMachine {
     /** The chunks that the state lists now. Any thread may ask. */
     default Set<HashCode> chunks() {
         return Set.of();
+    }
+
+    /** The chunks that another copy's snapshot lists. It leaves the state alone, and runs beside the apply thread. */
+    default Set<HashCode> chunksOf(InputStream snapshot) throws IOException {
+        return Set.of();
+    }
+
+    /**
+     * Begins to {@linkplain Chunks#put put} chunks that such a snapshot lists, which counts only once they are here. It runs
+     * beside the apply thread, and must not block.
+     *
+     * @return true once each is here or is past getting, and false to try again with the leader's latest snapshot. It is
+     *     cancelled when they are no longer wanted.
+     */
+    default CompletableFuture<Boolean> gather(List<HashCode> missing) {
+        return CompletableFuture.completedFuture(false);
     }
 
     /** False while the latest records are only part of a change. The log is then kept, and the snapshot is put off. */

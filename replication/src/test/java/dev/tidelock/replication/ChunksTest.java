@@ -4,6 +4,7 @@ import static dev.tidelock.net.Await.eventually;
 import static dev.tidelock.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import com.google.common.reflect.Reflection;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.FakeDisk;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Groups whose every record makes a chunk. Nothing here fetches chunks, so each copy must keep its own. */
+/** Groups whose every record makes a chunk. A copy gets no chunk from another unless the test brings it. */
 @Timeout(120)
 class ChunksTest {
     private static final int SNAPSHOT_AFTER_BYTES = 1 << 20;
@@ -137,6 +138,39 @@ class ChunksTest {
         cluster.assertAllAgree();
         assertThat(disk("c").kind(cluster.folder("c").resolve("damaged/chunks")))
                 .isEqualTo(Disk.Kind.DIRECTORY);
+        cluster.server("c").ledger().readAllChunks();
+    }
+
+    @Test
+    void aFetchedSnapshotReplacesTheLogOnlyWhenItsChunksAreSaved() throws Exception {
+        cluster.start("a", "b", "c");
+        cluster.commit(3);
+        cluster.assertAllAgree();
+        long ownIndex = cluster.status("c").lastIndex();
+        cluster.kill("c");
+        for (int record = 0; record < 60; record++) {
+            cluster.commit(1, 64 << 10);
+        }
+        eventually(() ->
+                assertThat(List.of("a", "b")).allMatch(id -> cluster.status(id).logBytes() < SNAPSHOT_AFTER_BYTES / 3));
+        cluster.start("c");
+        Ledger late = cluster.server("c").ledger();
+        eventually(() -> assertThat(late.gatherings).isNotEmpty());
+        late.gatherings.take().done().complete(false);
+
+        Ledger.Gathering again = late.gatherings.take();
+        assertThat(cluster.status("c").lastIndex()).isLessThan(ownIndex + 30);
+        for (HashCode hash : again.missing()) {
+            var _ = late.files().put(cluster.server("a").ledger().files().read(hash));
+        }
+        again.done().complete(true);
+        cluster.assertAllAgree();
+
+        disk("c").inject(_ -> Fault.DEAD);
+        cluster.kill("c");
+        disk("c").losePower();
+        cluster.start("c");
+        cluster.assertAllAgree();
         cluster.server("c").ledger().readAllChunks();
     }
 

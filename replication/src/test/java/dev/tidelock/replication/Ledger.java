@@ -11,11 +11,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A state machine that lists the number at the start of each record. A negative one makes it throw. */
 final class Ledger implements StateMachine {
+    record Gathering(List<HashCode> missing, CompletableFuture<Boolean> done) {}
+
+    /** For the test to carry out. */
+    final BlockingQueue<Gathering> gatherings = new LinkedBlockingQueue<>();
+
     private final List<Long> numbers = new ArrayList<>();
     private final List<Long> termsLed = new ArrayList<>();
     private volatile List<String> successors = List.of();
@@ -69,7 +77,23 @@ final class Ledger implements StateMachine {
 
     @Override
     public synchronized Set<HashCode> chunks() {
-        return numbers.reversed().stream()
+        return chunksOf(numbers);
+    }
+
+    @Override
+    public Set<HashCode> chunksOf(InputStream snapshot) throws IOException {
+        return chunksOf(read(snapshot));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> gather(List<HashCode> missing) {
+        var request = new Gathering(missing, new CompletableFuture<>());
+        gatherings.add(request);
+        return request.done();
+    }
+
+    private Set<HashCode> chunksOf(List<Long> all) {
+        return all.reversed().stream()
                 .limit(chunksKept)
                 .map(number -> ChunkStore.nameOf(record(number, Long.BYTES)))
                 .collect(Collectors.toSet());
@@ -108,13 +132,19 @@ final class Ledger implements StateMachine {
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
+        numbers.clear();
+        numbers.addAll(read(snapshot));
+        restores++;
+    }
+
+    private static List<Long> read(InputStream snapshot) throws IOException {
         var input = new DataInputStream(snapshot);
         input.skipNBytes(input.readInt());
-        numbers.clear();
+        List<Long> all = new ArrayList<>();
         for (int left = input.readInt(); left > 0; left--) {
-            numbers.add(input.readLong());
+            all.add(input.readLong());
         }
-        restores++;
+        return all;
     }
 
     @Override

@@ -10,9 +10,12 @@ import dev.tidelock.replication.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -21,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the chunks that one copy lists and lacks: after a snapshot from its leader, a move, or damage. The files are its only
- * record of progress, so it resumes after any restart. The copy takes part in its group meanwhile, but counts as behind.
+ * Fetches the chunks that one copy lacks: those that its state lists, after a move or damage, and those of a snapshot that it
+ * is about to take over. The files are its only record of progress, so it resumes after any restart. The copy counts as behind.
  *
  * <p>One virtual thread {@linkplain #run runs} it. The other methods never block.
  */
@@ -50,6 +53,9 @@ final class ChunkRepair {
     private volatile Findings findings = Findings.NONE;
     private volatile List<String> othersBehind = List.of();
 
+    /** For the thread of each {@link #gather}, how many chunks it has yet to get. */
+    private final Map<Thread, Integer> gatherings = new ConcurrentHashMap<>();
+
     // These belong to the thread.
     private final Set<HashCode> lost = new HashSet<>();
     private long replayedIndex = Long.MAX_VALUE;
@@ -68,12 +74,61 @@ final class ChunkRepair {
     /** Whether it may lack a chunk that another copy has. */
     boolean isBehind() {
         Findings latest = findings();
-        return !latest.caughtUp() || latest.missing() > latest.lost().size();
+        return awaited() > 0
+                || !latest.caughtUp()
+                || latest.missing() > latest.lost().size();
     }
 
     /** On a leader that lists chunks: the members that are {@linkplain #isBehind behind}, or do not say. */
     List<String> othersBehind() {
         return othersBehind;
+    }
+
+    /** False while it has yet to replay its log, unless that is too old to be continued. */
+    boolean knowsWhatItLacks() {
+        return !findings().equals(Findings.NONE) || awaited() > 0;
+    }
+
+    /** How many chunks a snapshot from the leader is waiting for. */
+    int awaited() {
+        return gatherings.values().stream().reduce(0, Math::max);
+    }
+
+    /** See {@link dev.tidelock.replication.StateMachine#gather}. */
+    CompletableFuture<Boolean> gather(List<HashCode> wanted) {
+        var result = new CompletableFuture<Boolean>();
+        Thread.ofVirtual().name("chunk-gather-" + copy.shard()).start(() -> {
+            try {
+                gather(wanted, result);
+            } finally {
+                gatherings.remove(Thread.currentThread());
+                result.complete(false);
+            }
+        });
+        return result;
+    }
+
+    private void gather(List<HashCode> wanted, CompletableFuture<Boolean> result) {
+        Set<HashCode> left = new LinkedHashSet<>(wanted);
+        while (!left.isEmpty() && !result.isDone()) {
+            gatherings.put(Thread.currentThread(), left.size());
+            if (!left.removeAll(settle(left.stream().limit(BATCH).toList()))) {
+                Waiting.sleep(ROUND_EVERY);
+                return;
+            }
+        }
+        result.complete(true);
+    }
+
+    /** Fetches what it can, and returns those that are now here or past getting. */
+    private Set<HashCode> settle(List<HashCode> batch) {
+        var _ = onFetchers(batch, this::findHere);
+        List<HashCode> missing = chunks.missing(batch);
+        ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), missing);
+        Set<HashCode> gone =
+                transfers.absentFromMost(copy.shard(), Sets.difference(Set.copyOf(missing), sources.keySet()));
+        var _ = fetch(missing, sources);
+        return Sets.union(gone, Sets.difference(Set.copyOf(batch), Set.copyOf(chunks.missing(missing))));
     }
 
     void run(BooleanSupplier wanted) {
@@ -136,6 +191,10 @@ final class ChunkRepair {
         ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), batch);
         lost.addAll(transfers.absentFrom(copy.shard(), Sets.difference(Set.copyOf(batch), sources.keySet())));
         lost.removeAll(sources.keySet());
+        return fetch(batch, sources);
+    }
+
+    private boolean fetch(List<HashCode> batch, ListMultimap<HashCode, String> sources) {
         return onFetchers(batch.stream().filter(sources::containsKey).toList(), hash -> fetch(hash, sources.get(hash)));
     }
 

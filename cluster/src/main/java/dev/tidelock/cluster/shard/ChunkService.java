@@ -83,10 +83,13 @@ final class ChunkService {
         }));
     }
 
-    /** Fails unless the shard's copy has opened its files. */
+    /** Fails unless the shard's copy can tell. */
     Listing absent(Listing asked) {
-        return Listing.of(
-                asked.shard(), copies.require(asked.shard()).chunks().files().missing(asked.hashes()));
+        Copy copy = copies.require(asked.shard());
+        if (!copy.repair().knowsWhatItLacks()) {
+            throw Waiting.unavailable("its log may yet give those chunks");
+        }
+        return Listing.of(asked.shard(), copy.chunks().files().missing(asked.hashes()));
     }
 
     /** The request is a {@link Place}, and the answer the content of the piece there. */

@@ -57,8 +57,8 @@ public final class ChunkTransfers implements AutoCloseable {
 
     private static final Method<Listing, Listing> ABSENT = new Method<>("absent", Listing.class, Listing.class);
 
+    private final String self;
     private final Calls calls;
-
     private final CatalogView view;
     private final Copies copies;
     private final Service reads;
@@ -67,6 +67,7 @@ public final class ChunkTransfers implements AutoCloseable {
     private final Map<String, Semaphore> windows = new ConcurrentHashMap<>();
 
     ChunkTransfers(Transport transport, CatalogView view, Copies copies) {
+        self = transport.serverId();
         this.view = view;
         this.copies = copies;
         calls = new Calls(transport, Channels.CHUNKS);
@@ -141,7 +142,7 @@ public final class ChunkTransfers implements AutoCloseable {
                 .toList();
     }
 
-    /** Those of these that each of the shard's copies says it lacks. One that is silent, or has not opened its files, may have any. */
+    /** Those of these that each of the shard's copies says it lacks. One that is silent, or has yet to replay its log, may have any. */
     Set<HashCode> absentFrom(int shard, Collection<HashCode> hashes) {
         List<String> servers = holders(shard);
         Map<String, List<HashCode>> answers = calls.answers(servers, server -> select(server, ABSENT, shard, hashes));
@@ -149,6 +150,20 @@ public final class ChunkTransfers implements AutoCloseable {
                 .map(server -> Set.copyOf(answers.getOrDefault(server, List.of())))
                 .reduce(Sets::intersection)
                 .orElse(Set.of());
+    }
+
+    /**
+     * Those of these that a majority of the shard's copies say they lack, or all the others; this server's has no say. A
+     * majority holds each chunk that is in use, so the shard is done with them, or has lost them.
+     */
+    Set<HashCode> absentFromMost(int shard, Collection<HashCode> hashes) {
+        List<String> members = view.get().copies(shard);
+        List<String> others =
+                members.stream().filter(server -> !server.equals(self)).toList();
+        int enough = Math.clamp(others.size(), 1, members.size() / 2 + 1);
+        Map<String, List<HashCode>> answers = calls.answers(others, server -> select(server, ABSENT, shard, hashes));
+        Multiset<HashCode> denials = HashMultiset.create(Iterables.concat(answers.values()));
+        return Set.copyOf(Sets.filter(denials.elementSet(), hash -> denials.count(hash) >= enough));
     }
 
     /** Those of the servers whose copies may lack a chunk that another has. */

@@ -112,7 +112,7 @@ public final class Copy implements LocalCopy {
     Copy(int shard, Context context) {
         this.shard = shard;
         this.context = context;
-        chunks = new CopyChunks(hash -> context.transfers().fetch(shard, hash));
+        chunks = new CopyChunks(hash -> context.transfers().fetch(shard, hash), missing -> repair().gather(missing));
         repair = new ChunkRepair(this, chunks, context.transfers());
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
@@ -170,7 +170,7 @@ public final class Copy implements LocalCopy {
     /** Whether its disk has come to hold all that the other copies had when it started. It never blocks. */
     boolean hasCaughtUp() {
         return group().hasCaughtUp()
-                && (shard == Shard.CATALOG || repair.findings().caughtUp());
+                && (shard == Shard.CATALOG || (repair.findings().caughtUp() && repair.awaited() == 0));
     }
 
     boolean started() {
@@ -412,6 +412,9 @@ public final class Copy implements LocalCopy {
         } else if (checking) {
             waitingFor = "its neighbours to confirm its state, since most of its copies have restarted";
         }
+        if (stop == null && repair.awaited() > 0) {
+            waitingFor = "%d chunks of its leader's snapshot, %s".formatted(repair.awaited(), fromOtherCopies());
+        }
         EngineHost current = host();
         if (waitingFor == null && current != null && !current.outOfStep().isEmpty()) {
             waitingFor = Losses.waitingForOutOfStep(current.outOfStep());
@@ -442,13 +445,13 @@ public final class Copy implements LocalCopy {
             return Losses.waitingForChunks(shard, found.lost(), data.holdersOf(found.lost()));
         }
         if (found.missing() > 0) {
-            return "%d of its %d chunks, from other copies%s"
-                    .formatted(
-                            found.missing(),
-                            found.listed(),
-                            context.transfers().hasRoom() ? "" : ", and disk space for them");
+            return "%d of its %d chunks, %s".formatted(found.missing(), found.listed(), fromOtherCopies());
         }
         return found.caughtUp() || serving ? null : "its log to be applied";
+    }
+
+    private String fromOtherCopies() {
+        return "from other copies" + (context.transfers().hasRoom() ? "" : ", and disk space for them");
     }
 
     private void elected(long term) {

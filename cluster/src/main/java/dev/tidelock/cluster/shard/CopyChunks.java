@@ -37,11 +37,17 @@ final class CopyChunks implements ChunkSink {
         byte[] fetch(HashCode hash);
     }
 
+    /** See {@link dev.tidelock.replication.StateMachine#gather}. */
+    interface Gatherer {
+        CompletableFuture<Boolean> gather(List<HashCode> missing);
+    }
+
     private interface Work<T> {
         T run() throws IOException;
     }
 
     private final Remote remote;
+    private final Gatherer gatherer;
     private final Executor writers = DiskThreads.named("chunk-write");
     private final Executor smallWriters = DiskThreads.named("chunk-write-small", Chunks.SMALL_WRITERS);
     private final Executor readers = DiskThreads.named("chunk-read");
@@ -51,8 +57,13 @@ final class CopyChunks implements ChunkSink {
     private final Semaphore news = new Semaphore(0);
     private volatile @Nullable Chunks files;
 
-    CopyChunks(Remote remote) {
+    CopyChunks(Remote remote, Gatherer gatherer) {
         this.remote = remote;
+        this.gatherer = gatherer;
+    }
+
+    CompletableFuture<Boolean> gather(List<HashCode> missing) {
+        return gatherer.gather(missing);
     }
 
     /** The copy has opened its files, perhaps not for the first time. */

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -264,15 +265,9 @@ final class ShardMachine implements StateMachine {
     public synchronized void restore(InputStream snapshot) throws IOException {
         feeds.endAll();
         noteChange();
-        DataInputStream header = new DataInputStream(snapshot);
-        int format = header.readInt();
-        if (format < 1 || format > SNAPSHOT_FORMAT) {
-            throw new UnknownFormatException("a shard's snapshot", format, SNAPSHOT_FORMAT);
-        }
+        Map<String, Long> restored = readFences(snapshot);
         fences.clear();
-        for (int left = header.readInt(); left > 0; left--) {
-            fences.put(header.readUTF(), header.readLong());
-        }
+        fences.putAll(restored);
         used = !fences.isEmpty();
         backlog.clear();
         load = new Load();
@@ -281,6 +276,30 @@ final class ShardMachine implements StateMachine {
             chunks.noteRestore();
         }
         installs = state.installs();
+    }
+
+    private static Map<String, Long> readFences(InputStream snapshot) throws IOException {
+        DataInputStream header = new DataInputStream(snapshot);
+        int format = header.readInt();
+        if (format < 1 || format > SNAPSHOT_FORMAT) {
+            throw new UnknownFormatException("a shard's snapshot", format, SNAPSHOT_FORMAT);
+        }
+        Map<String, Long> fences = new HashMap<>();
+        for (int left = header.readInt(); left > 0; left--) {
+            fences.put(header.readUTF(), header.readLong());
+        }
+        return fences;
+    }
+
+    @Override
+    public Set<HashCode> chunksOf(InputStream snapshot) throws IOException {
+        var _ = readFences(snapshot);
+        return hashes(CommittedState.chunksOf(snapshot));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> gather(List<HashCode> missing) {
+        return chunks.gather(missing);
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -202,7 +203,11 @@ class ShardMachineTest {
 
         Server(SpillSpace spillSpace) {
             machine = new ShardMachine(
-                    part.shard(), this, new Feeds(() -> 0), spillSpace, new CopyChunks(_ -> new byte[0]));
+                    part.shard(),
+                    this,
+                    new Feeds(() -> 0),
+                    spillSpace,
+                    new CopyChunks(_ -> new byte[0], _ -> new CompletableFuture<>()));
         }
 
         byte[] turn() {

@@ -66,6 +66,11 @@ public final class CommittedState implements ShardState {
         return new CommittedState(Store.readFrom(snapshot, spill, sink), spill, sink);
     }
 
+    /** What the snapshot would list once restored. */
+    public static Set<Chunk> chunksOf(InputStream snapshot) throws IOException {
+        return Store.chunksOf(snapshot);
+    }
+
     @Override
     public void apply(ByteString record) {
         RecordReader.read(record, store::valueAt, this::applyEffect);

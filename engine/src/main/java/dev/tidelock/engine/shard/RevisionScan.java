@@ -31,7 +31,7 @@ final class RevisionScan implements KnownRevisions {
 
     @Override
     public void add(ByteString record) {
-        RecordReader.read(record, effect -> {
+        RecordReader.scan(record, effect -> {
             switch (effect) {
                 case Effect.Select select -> selected = select.deployment();
                 case Effect.Install install -> select(install.part());

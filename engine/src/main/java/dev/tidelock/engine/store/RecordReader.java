@@ -31,6 +31,7 @@ public final class RecordReader {
     private final List<Value> values;
     private final UnaryOperator<Value> replace;
     private @Nullable Function<HeapPlace, Value> held;
+    private boolean skipsValues;
     private long lastStep;
     private @Nullable Chunk lastChunk;
 
@@ -41,6 +42,7 @@ public final class RecordReader {
         this.replace = replace;
     }
 
+    /** Reads effects that were packed by themselves. A record of the log may recall values, and needs one of the next two. */
     public static void read(ByteString record, Consumer<Effect> out) {
         readInto(AS_WRITTEN, record, out);
     }
@@ -49,6 +51,14 @@ public final class RecordReader {
     public static void read(ByteString record, Function<HeapPlace, Value> held, Consumer<Effect> out) {
         RecordReader reader = new RecordReader(record, AS_WRITTEN, new ArrayList<>(), UnaryOperator.identity());
         reader.held = held;
+        reader.read(out);
+    }
+
+    /** Reads any record of a log or a snapshot without the state before it. Each value is given as {@link Value#NULL}. */
+    public static void scan(ByteString record, Consumer<Effect> out) {
+        RecordReader reader = new RecordReader(record, AS_WRITTEN, new ArrayList<>(), UnaryOperator.identity());
+        reader.held = _ -> Value.NULL;
+        reader.skipsValues = true;
         reader.read(out);
     }
 
@@ -240,6 +250,12 @@ public final class RecordReader {
         int form = small();
         if (form == Format.NO_VALUE) {
             return null;
+        }
+        if (skipsValues) {
+            if (form < Format.FIRST_EARLIER_VALUE) {
+                in.skipRawBytes(in.readRawVarint32());
+            }
+            return Value.NULL;
         }
         if (form >= Format.FIRST_EARLIER_VALUE) {
             Value earlier = values.get(form - Format.FIRST_EARLIER_VALUE);

@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -11,8 +12,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -61,6 +64,20 @@ final class Snapshots {
             in.resetSizeCounter();
         }
         return store;
+    }
+
+    /** Keeps one record in the heap at a time. The first layout is older than chunks. */
+    static Set<Chunk> chunksOf(InputStream stream) throws IOException {
+        CodedInputStream in = CodedInputStream.newInstance(stream);
+        var _ = in.readUInt32();
+        Set<Chunk> chunks = new LinkedHashSet<>();
+        if (in.readBytes().isEmpty()) {
+            for (ByteString record = in.readBytes(); !record.isEmpty(); record = in.readBytes()) {
+                RecordReader.scan(record, effect -> chunks.addAll(effect.chunks()));
+                in.resetSizeCounter();
+            }
+        }
+        return chunks;
     }
 
     private static Value merge(Value value, Map<Value, Value> known) {

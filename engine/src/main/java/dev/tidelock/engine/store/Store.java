@@ -167,6 +167,11 @@ public final class Store {
         return Snapshots.read(stream, spill, sink);
     }
 
+    /** The {@link #chunks} of a snapshot, without building its store. */
+    public static Set<Chunk> chunksOf(InputStream stream) throws IOException {
+        return Snapshots.chunksOf(stream);
+    }
+
     void describe(Consumer<Effect> out) {
         out.accept(new Effect.ReserveSteps(stepLimit));
         if (skippedTerms > 0) {

@@ -1,16 +1,26 @@
 package dev.tidelock.replication.host;
 
+import com.google.common.hash.HashCode;
 import dev.tidelock.replication.raft.Checkpoint;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.storage.SnapshotStore;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the leader's snapshot. It asks for each piece when the one before has been written. */
+/**
+ * Fetches the leader's snapshot. It asks for each piece when the one before has been written.
+ *
+ * <p>The snapshot stays a draft until the chunks that it lists are on this disk too. So a copy that acknowledges a record holds
+ * all that the state then has, and gives up its log only for something that replaces all of it.
+ */
 final class SnapshotFetch {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
 
@@ -27,8 +37,13 @@ final class SnapshotFetch {
         long askedNanos;
         boolean writing;
 
-        /** Belongs to the writer. */
+        // These belong to the writer.
         SnapshotStore.@Nullable Draft draft;
+
+        @Nullable
+        CompletableFuture<Boolean> gathering;
+
+        boolean discarded;
 
         Transfer(String source, long id) {
             this.source = source;
@@ -41,6 +56,10 @@ final class SnapshotFetch {
     private final Executor writer;
     private @Nullable Transfer transfer;
     private long patienceNanos = FIRST_PATIENCE_NANOS;
+
+    // These belong to the writer. The pin outlasts a transfer, since the next will want most of the same chunks.
+    private Runnable unpin = () -> {};
+    private long pinnedForIndex;
 
     SnapshotFetch(Run run, Executor writer) {
         this.run = run;
@@ -102,12 +121,57 @@ final class SnapshotFetch {
                 }
             });
         } else {
-            draft.commit();
-            run.post(() -> {
-                finish(running);
-                run.raft.snapshotSaved(checkpoint);
-            });
+            gatherChunks(running, draft, checkpoint);
         }
+    }
+
+    private void gatherChunks(Transfer running, SnapshotStore.Draft draft, Checkpoint checkpoint) throws IOException {
+        Set<HashCode> listed;
+        try (InputStream state = draft.state()) {
+            listed = run.setting.machine.chunksOf(state);
+        }
+        replacePin(run.chunks.pin(listed));
+        pinnedForIndex = checkpoint.index();
+        List<HashCode> missing = run.chunks.missing(listed);
+        if (missing.isEmpty()) {
+            commit(running, draft, checkpoint);
+            return;
+        }
+        if (run.setting.shortOfSpace) {
+            // Chunks that the group is done with must not keep out their successors, which a majority has.
+            run.storage.chunks().sweep(listed, run.storage.chunks().mark());
+        }
+        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing);
+        running.gathering = gathering;
+        var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {
+            if (failure == null && gathered && !running.discarded) {
+                commit(running, draft, checkpoint);
+            } else {
+                run.post(() -> finish(running));
+            }
+        }));
+    }
+
+    private void commit(Transfer running, SnapshotStore.Draft draft, Checkpoint checkpoint) throws IOException {
+        run.chunks.sync();
+        draft.commit();
+        noteSnapshot(checkpoint.index());
+        run.post(() -> {
+            finish(running);
+            run.raft.snapshotSaved(checkpoint);
+        });
+    }
+
+    /** On the writer: the copy has saved a snapshot, so it needs no chunks for an earlier one. */
+    void noteSnapshot(long index) {
+        if (index >= pinnedForIndex) {
+            replacePin(() -> {});
+        }
+    }
+
+    private void replacePin(Runnable next) {
+        unpin.run();
+        unpin = next;
     }
 
     private void finish(Transfer running) {
@@ -126,6 +190,10 @@ final class SnapshotFetch {
     }
 
     private void discard(Transfer ended) {
+        ended.discarded = true;
+        if (ended.gathering != null) {
+            ended.gathering.cancel(false);
+        }
         try {
             if (ended.draft != null) {
                 ended.draft.close();

@@ -127,6 +127,7 @@ final class Snapshots {
         if (checkpoint.index() > store.index()) {
             run.chunks.sync();
             long bytes = store.save(checkpoint.index(), checkpoint.toLabel(), state);
+            fetch.noteSnapshot(checkpoint.index());
             run.post(() -> {
                 lastBytes = bytes;
                 run.raft.snapshotSaved(checkpoint);

@@ -7,6 +7,7 @@ import dev.tidelock.replication.StateMachine;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -157,6 +158,7 @@ public final class SnapshotStore implements Closeable {
         private final Disk.File file;
         private final FailStop failStop = new FailStop();
         private long size;
+        private long verifiedSize = -1;
 
         private Draft(long index, byte[] label, Disk.File file) {
             this.index = index;
@@ -171,10 +173,24 @@ public final class SnapshotStore implements Closeable {
             failStop.guard(() -> file.write(position, piece));
         }
 
+        /** The state, once all of it has arrived, unless it is {@linkplain DamagedException damaged}. */
+        public InputStream state() throws IOException {
+            return verified().state();
+        }
+
         /** Makes it the latest snapshot, durably, unless it has arrived {@linkplain DamagedException damaged}. */
         public void commit() throws IOException {
-            new SnapshotFile(drafts.resolve(STATE), file, label).verify();
+            var _ = verified();
             publish();
+        }
+
+        private SnapshotFile verified() throws IOException {
+            var whole = new SnapshotFile(drafts.resolve(STATE), file, label);
+            if (verifiedSize != size) {
+                whole.verify();
+                verifiedSize = size;
+            }
+            return whole;
         }
 
         private void publish() throws IOException {

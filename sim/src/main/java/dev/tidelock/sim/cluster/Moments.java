@@ -6,7 +6,6 @@ import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Stage;
-import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,10 +96,7 @@ final class Moments {
 
     static Set<String> ofRecord(ByteString record, Fate fate) {
         Set<String> moments = new TreeSet<>();
-        RecordReader.read(
-                record,
-                _ -> Value.NULL,
-                effect -> writing(effect).ifPresent(writing -> moments.add(fate.moment(writing))));
+        RecordReader.scan(record, effect -> writing(effect).ifPresent(writing -> moments.add(fate.moment(writing))));
         return moments;
     }
 

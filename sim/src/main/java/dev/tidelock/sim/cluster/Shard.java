@@ -1,8 +1,10 @@
 package dev.tidelock.sim.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
@@ -25,6 +27,10 @@ final class Shard {
     private final World world;
     private final SplittableRandom random;
     private final List<Leadership> terms = new ArrayList<>();
+
+    /** Reads every record as a copy does that has no leader, and so cannot apply it. */
+    private final KnownRevisions witness;
+
     private ShardState committed;
     private long termsOfEarlierLogs;
     private @Nullable Leadership current;
@@ -34,6 +40,7 @@ final class Shard {
         this.world = world;
         this.random = random;
         this.committed = CommittedState.empty(id, SpillSpace.NONE, world.chunks);
+        witness = committed.knownRevisions();
         elect();
     }
 
@@ -54,8 +61,7 @@ final class Shard {
     }
 
     void apply(ByteString record) {
-        world.auditor.apply(id, record);
-        world.savedRequestOracle.review();
+        inspect(record);
         committed.apply(record);
     }
 
@@ -65,10 +71,15 @@ final class Shard {
         if (record.size() % 2 == 0) {
             apply(record);
         } else {
-            world.auditor.apply(id, record);
-            world.savedRequestOracle.review();
+            inspect(record);
             committed.applyOwn(turn);
         }
+    }
+
+    private void inspect(ByteString record) {
+        world.auditor.apply(id, record);
+        world.savedRequestOracle.review();
+        witness.add(record);
     }
 
     /** The latest in the present log. */
@@ -81,7 +92,11 @@ final class Shard {
             ByteString.Output snapshot = ByteString.newOutput();
             world.chunks.checkWritten(committed.chunks());
             committed.snapshot().writeTo(snapshot);
-            return snapshot.toByteString();
+            ByteString whole = snapshot.toByteString();
+            checkState(
+                    CommittedState.chunksOf(whole.newInput()).equals(committed.chunks()),
+                    "a copy that fetches the snapshot would gather other chunks than it lists");
+            return whole;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
