@@ -9,6 +9,8 @@ import dev.tidelock.cli.local.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -37,14 +39,21 @@ class BalancingTest {
                             > 0);
             cli.ok("up", "--dir", cluster.directory(), "--servers=6");
 
-            await().atMost(Cli.PATIENCE)
-                    .untilAsserted(() -> assertThat(
-                                    shareOfNewServers(cli.ok("top", "--json").json()))
-                            .isGreaterThan(0.3));
+            // A new leader of the catalog starts top's list afresh, so only the logs have every move.
+            Set<String> listed = new HashSet<>();
+            await().atMost(Cli.PATIENCE).untilAsserted(() -> {
+                JsonNode top = cli.ok("top", "--json").json();
+                listed.addAll(top.path("moves").findValuesAsText("connector"));
+                assertThat(shareOfNewServers(top)).isGreaterThan(0.3);
+            });
             assertThat(bench.join().json().path("violations").asInt(-1)).isZero();
-            assertThat(cli.ok("top", "--json").json().path("moves").findValuesAsText("connector"))
-                    .isNotEmpty()
-                    .doesNotContain("lane-1");
+            listed.addAll(cli.ok("top", "--json").json().path("moves").findValuesAsText("connector"));
+            assertThat(listed).isNotEmpty().doesNotContain("lane-1");
+            var logs = new StringBuilder();
+            for (var server : cluster.servers()) {
+                logs.append(cluster.log(server.id()));
+            }
+            assertThat(logs).contains("Balancer moves ").doesNotContain("Balancer moves lane-1 ");
             assertThat(cli.ok("status", "lane-1", "--json").json().findValuesAsText("server"))
                     .containsOnly("s1");
         }
