@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One of the catalog's own copies: the catalog, and the definitions of the layouts that it names. */
@@ -85,16 +86,13 @@ public final class CatalogMachine implements StateMachine {
         view.advance(next);
     }
 
+    /** A retired layout has no definition. After a restore by 0.4.0, the one under its id may be another connector's. */
     private static Set<Long> layoutsInUse(Catalog catalog, String connector) {
-        Set<Long> used = new HashSet<>();
-        Deployment deployment = catalog.deployed(connector);
-        if (deployment != null) {
-            used.add(deployment.layout().id());
-            if (deployment.other() != null) {
-                used.add(deployment.other().id());
-            }
-        }
-        return used;
+        return Stream.ofNullable(catalog.deployed(connector))
+                .flatMap(row -> Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other())))
+                .filter(layout -> !layout.hasRetired())
+                .map(Layout::id)
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * deploy    (none), STOPPED -> INSTALLING -> RETIRING -> RUNNING
  * change    RUNNING -> FREEZING -> REPLACING -> RETIRING -> RUNNING
  * undeploy  RUNNING -> STOPPING -> CLEARING -> STOPPED
- * force     RUNNING -> FORCING -> CONCLUDING or DISCARDING, if need be -> CLEARING -> STOPPED
+ * force     RUNNING -> FORCING -> CONCLUDING, if need be -> CLEARING -> STOPPED
  * forget    STOPPED -> FORGETTING -> STOPPED
  * give up   INSTALLING -> ABANDONING -> STOPPED
  * move      RUNNING -> MOVING -> SETTLING -> RUNNING, or MOVING -> STAYING -> RUNNING, or MOVING again if it has left
@@ -63,9 +63,9 @@ public record Deployment(
         STAYING("moving"),
         STOPPING("stopping"),
         FORCING("stopping"),
-        /** Ends the rounds that the parts could not finish, and drops what is on its way between them. */
+        /** Ends the rounds that the parts could not finish, and drops all items, also those on their way. */
         CONCLUDING("stopping"),
-        /** Does that too, and drops all items and the kept values of takes. */
+        /** The same, as releases up to 0.4.0 recorded it. */
         DISCARDING("stopping"),
         CLEARING("stopping"),
         /** Removes what an unfinished install has started, and goes back to the layout before. */
@@ -131,6 +131,12 @@ public record Deployment(
 
     public Deployment forgotten() {
         return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps);
+    }
+
+    /** This stopped row once a restore has emptied the shards. It gives up its id, which a layout of the backup may have too. */
+    public Deployment erasedAs(long unusedId) {
+        Deployment erased = withLayouts(old -> old.erasedAs(unusedId));
+        return erased.endedBy(erased, 0);
     }
 
     public Deployment withLayout(Layout same) {

@@ -251,8 +251,12 @@ public record Layout(
 
     /** This layout once no shard has anything of it. */
     public Layout erased() {
+        return erasedAs(id);
+    }
+
+    Layout erasedAs(long newId) {
         return new Layout(
-                id, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null, FORMAT);
+                newId, digest, size, List.of(), Map.of(), Map.of(), List.of(), List.of(), Lineage.NONE, null, FORMAT);
     }
 
     /** All that must be remembered of a layout that no longer runs. */

@@ -8,7 +8,6 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
-import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.RestoreMark.Stage;
 import dev.tidelock.cluster.catalog.Shard;
@@ -166,7 +165,7 @@ public final class Restores {
             throw Waiting.unavailable("the cluster is still waiting for its servers to join");
         }
         plan.place(edit, MemoryPlan.OF_PROCESS.heapBytes());
-        target.deployments().stream().forEach(stopped -> edit.replace(stopped.withLayouts(Layout::erased)));
+        target.deployments().stream().forEach(stopped -> edit.replace(stopped.erasedAs(edit.version())));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
     }
 

@@ -29,6 +29,15 @@ class CatalogMachineTest {
         assertThat(defined()).containsExactly(3L);
     }
 
+    @Test
+    void aRetiredLayoutOwnsNoDefinition() throws IOException {
+        apply(new Deployment("restored", Stage.RUNNING, layout(1), null), 1);
+        apply(new Deployment("smoke", Stage.INSTALLING, layout(2), layout(1).erased()), 2);
+        apply(new Deployment("smoke", Stage.RUNNING, layout(2), null), 2);
+
+        assertThat(defined()).containsExactlyInAnyOrder(1L, 2L);
+    }
+
     /** It takes seconds. Copying the table for each record would take a quarter of an hour. */
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -55,6 +64,9 @@ class CatalogMachineTest {
     }
 
     private static Layout layout(long id) {
-        return Catalogs.layout(id, List.of());
+        var fragments = List.of(new Layout.FragmentPlace(1, List.of(), List.of(0)));
+        var size = new Layout.Size(1, 1, 1, 0);
+        return new Layout(
+                id, "", size, List.of(), Map.of(), Map.of(), fragments, List.of(), Lineage.NONE, null, Layout.FORMAT);
     }
 }
