@@ -97,7 +97,7 @@ deploy with the flag that the refusal names. Quote the names, since they contain
 
 `undeploy` is refused while a buffer holds items, or a cell a value other than its initial one. Outcomes and marks are kept, and are there again when the name is deployed again.
 Meanwhile, as on a port that a change has removed, the repeat of a settled put or take gets its outcome, and any other request 404. A repeat also gets it if its port now has the other direction.
-`--force` drops the items, and if there were any, the kept values of takes too. If the steps in flight do not finish in 10 s, it settles them from the shards' logs, at all their ports or at none,
+`--force` drops the items, and keeps the outcomes of takes like any others. If the steps in flight do not finish in 10 s, it settles them from the shards' logs, at all their ports or at none,
 and its count includes the items that are on their way between shards. Every shard of the connector needs a leader. It also gives up a first deploy that is stuck in `installing`, which has fired nothing.
 
 `undeploy --forget` also erases the outcomes and marks, even of a name that was undeployed before. It needs `--force` if takes are kept. Nothing

@@ -321,6 +321,21 @@ class DeployTest {
     }
 
     @Test
+    void aForcedUndeployKeepsTheOutcomesOfTakes() {
+        cluster.deploy("half-read", QUEUE);
+        TestClient in = new TestClient(cluster, "half-read", "in");
+        TestClient out = new TestClient(cluster, "half-read", "out");
+        List.of(1, 2).forEach(in::put);
+        assertThat(out.takeAt(1)).isEqualTo("1");
+
+        assertThat(cluster.admin().undeploy(new Undeploy("half-read", true)).dropped())
+                .isEqualTo(1);
+        cluster.deploy("half-read", QUEUE);
+
+        assertThat(out.takeAt(1)).isEqualTo("1");
+    }
+
+    @Test
     void aConnectorsOwnTokensDoNotHoldUpItsUndeploy() {
         cluster.deploy("turns", "main(p[1..3]) { sequencer(p[1..3]) }");
         assertThat(new TestClient(cluster, "turns", "p[1]").put(1)).isEqualTo(TestClient.COMPLETED);

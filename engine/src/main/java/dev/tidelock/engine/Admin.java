@@ -86,7 +86,7 @@ public interface Admin {
      */
     void conclude(long deployment, List<ByteString> decisions, Runnable saved);
 
-    /** Drops the buffered items and kept values of a frozen part, and keeps only its clients' marks. */
+    /** Ends a part, and keeps its clients' outcomes. A catalog that 0.4.0 leads orders it after {@link #conclude}. */
     void discard(long deployment, Runnable saved);
 
     /**

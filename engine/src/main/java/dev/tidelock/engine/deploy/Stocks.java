@@ -156,18 +156,6 @@ public final class Stocks {
                         out.accept(new Effect.Withdraw(saved.end(), saved.lane(), saved.firstSeq(), saved.lastSeq())));
     }
 
-    /** Drops every item, and keeps the clients' marks and the outcomes of their puts. */
-    public static void discard(PartStore part, Consumer<Effect> out) {
-        for (EndStore stored : part.ends()) {
-            if (stored.end().kind() == End.Kind.TAKE) {
-                stored.ledgers()
-                        .forEach(ledger ->
-                                out.accept(new Effect.Done(stored.index(), ledger.lane(), ledger.nextSeq() - 1)));
-            }
-        }
-        empty(part, out);
-    }
-
     /** Drops what the buffers and cells hold. */
     public static void empty(PartStore part, Consumer<Effect> out) {
         part.keyed().forEach(buffer -> buffer.empty(out));

@@ -359,10 +359,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void discard(long deployment, Runnable saved) {
-        change(deployment, saved, part -> {
-            part.enter(Stage.DISCARDED);
-            Stocks.discard(part.store, part.live::write);
-        });
+        change(deployment, saved, part -> part.enter(Stage.DISCARDED));
     }
 
     @Override
