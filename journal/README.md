@@ -56,6 +56,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 ## Changes, moves and upgrades
 
 - [Which buffer gets the items in a change](redeploy-matching.md): by structure, since names shift.
+- [No item is partway through a change](edit-zone.md): one check on the whole graph, for dead letters too.
 - [A change keeps its ports open](change-keeps-ports-open.md): requests that come during a change count.
 - [A change waits for the streams that it redirects](change-awaits-streams.md): the race with the first step.
 - [Admin changes name their version](admin-versions.md): a late call does nothing.

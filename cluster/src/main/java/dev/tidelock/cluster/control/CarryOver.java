@@ -1,21 +1,26 @@
 package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.catalog.Lineage;
+import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides, for each buffer and cell of a changed connector, whether its contents are kept, start afresh or forbid the change. */
 final class CarryOver {
@@ -41,15 +46,11 @@ final class CarryOver {
     private final Function<Holder, List<Stock>> stocks;
     private final ItemHistories itemHistories;
 
-    /** See {@link dev.tidelock.cluster.catalog.Overrides#heirs}. */
+    /** See {@link Overrides#heirs}. */
     private final Map<String, String> chosenHeirs;
 
-    CarryOver(
-            Succession succession,
-            Function<Holder, List<Stock>> stocks,
-            Lineage past,
-            Map<String, String> chosenHeirs) {
-        this.chosenHeirs = chosenHeirs;
+    CarryOver(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Overrides overrides) {
+        this.chosenHeirs = overrides.heirs();
         this.succession = succession;
         this.stocks = stocks;
         this.itemHistories = new ItemHistories(succession, past, stocks);
@@ -79,12 +80,51 @@ final class CarryOver {
                         holder,
                         "a ring of tokens that steers " + (contents(holder) == 1 ? "it" : "them")
                                 + " would start afresh"));
+        Set<String> origins = overrides.letters().stream()
+                .map(Overrides.Letter::origin)
+                .filter(Objects::nonNull)
+                .flatMap(end -> Stream.of(end, Buffer.nameAt(end)))
+                .collect(Collectors.toSet());
         lineage = itemHistories.next(
                 carried.stream()
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
-                succession.stranded(withItems::contains));
+                succession.stranded(holder -> withItems.contains(holder) || holder.hasSlotIn(origins)),
+                origins);
         present = itemHistories.present();
+    }
+
+    /** A dead letter counts as content of the holder that it left, so it can go back only where items would be carried. */
+    Optional<Lineage.Rename> waysBack(long deployment) {
+        Map<String, String> heirs = new TreeMap<>();
+        List<String> editBehind = new ArrayList<>();
+        List<String> editAhead = new ArrayList<>();
+        Set<Holder> pastEarlierEdit = itemHistories.everCameOtherwise();
+        Map<Holder, Match> matches = new LinkedHashMap<>();
+        succession.matches().forEach(match -> matches.put(match.before(), withChosenHeir(match)));
+        kept.forEach(match -> matches.put(match.before(), match));
+        matches.forEach((holder, match) -> {
+            String name = holder.slots().getFirst().name();
+            Holder heir = match.heir();
+            boolean earlier = pastEarlierEdit.contains(holder);
+            if (heir == null
+                    || (!isKept(holder)
+                            && (match.objection() != null || match.position().isPartway(earlier)))) {
+                heirs.put(name, Lineage.GONE);
+                return;
+            }
+            heirs.put(name, heir.slots().getFirst().name());
+            heirs.remove(name, name);
+            if (earlier || match.position().editBehind()) {
+                editBehind.add(name);
+            }
+            if (match.position().isPartway(true) && !isKept(holder)) {
+                editAhead.add(name);
+            }
+        });
+        return heirs.isEmpty() && editBehind.isEmpty() && editAhead.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Lineage.Rename(deployment, heirs, editBehind, editAhead));
     }
 
     /**

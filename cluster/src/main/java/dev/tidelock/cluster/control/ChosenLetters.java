@@ -38,8 +38,11 @@ final class ChosenLetters {
                 if (!retry) {
                     found.add(new Overrides.Letter(deployment, buffer, letter.number(), null));
                 } else if (cause != null) {
-                    String origin = requireNonNull(running.lineage()).heirOf(cause.buffer(), cause.deployment());
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin));
+                    String origin =
+                            requireNonNull(running.lineage()).heirOf(cause.buffer(), cause.deployment(), deployment);
+                    if (origin != null) {
+                        found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin));
+                    }
                 }
             }
         }

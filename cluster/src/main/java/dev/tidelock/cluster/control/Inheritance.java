@@ -158,6 +158,7 @@ public final class Inheritance {
     private Lineage lineage = Lineage.NONE;
     private @Nullable Lineage present;
     private long dropped;
+    private @Nullable Long tracedSince;
     private List<Lineage.Rename> renames = List.of();
 
     /** @param before null if only the ports' stocks are to be kept, or if it is no longer known */
@@ -243,7 +244,7 @@ public final class Inheritance {
 
     /** For {@link Layout#lineage} of the new deployment. */
     Lineage lineage() {
-        return lineage.with(dropped, renames);
+        return lineage.with(dropped, renames, tracedSince);
     }
 
     /** The old deployment's layout if the change is refused, with what has been learnt of its items. They must be frozen. */
@@ -305,36 +306,21 @@ public final class Inheritance {
                             ? Lists.transform(holder(succession, name).slots(), Slot::name)
                             : List.of(name));
         }
-        CarryOver carryOver = new CarryOver(succession, this::stocks, past, overrides.heirs());
+        CarryOver carryOver = new CarryOver(succession, this::stocks, past, overrides);
         losses.addAll(carryOver.losses);
         destinations.addAll(carryOver.destinations);
         restarts.addAll(carryOver.restarts);
         lineage = carryOver.lineage;
-        present = carryOver.present.with(0, past.renames());
+        present = carryOver.present.with(0, past.renames(), past.tracedSince());
+        tracedSince = Objects.requireNonNullElse(past.tracedSince(), layout.id());
         carryOver.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
             found(match.before()).forEach(found -> unassigned.remove(name(found.stock())));
         }
         if (Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values().stream()
                 .anyMatch(letters -> total(letters) > 0)) {
-            noteRenames(Iterables.concat(succession.matches(), carryOver.kept), layout.id(), past);
-        }
-    }
-
-    /** Of two matches for one holder, the later counts. */
-    private void noteRenames(Iterable<Match> matches, long deployment, Lineage past) {
-        Map<String, String> heirs = new TreeMap<>();
-        for (Match match : matches) {
-            if (match.heir() != null) {
-                heirs.put(
-                        match.before().slots().getFirst().name(),
-                        match.heir().slots().getFirst().name());
-            }
-        }
-        heirs.entrySet().removeIf(heir -> heir.getKey().equals(heir.getValue()));
-        renames = new ArrayList<>(past.renames());
-        if (!heirs.isEmpty()) {
-            renames.add(new Lineage.Rename(deployment, heirs));
+            renames = Stream.concat(past.renames().stream(), carryOver.waysBack(layout.id()).stream())
+                    .toList();
         }
     }
 

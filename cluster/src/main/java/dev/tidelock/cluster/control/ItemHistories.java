@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * connector, and so would let two changes do what it refuses to one.
  */
 final class ItemHistories {
+    /** As a mark, where retried letters have no known number or fingerprint. A refusal narrows it. */
+    private static final long WHATEVER_IT_HOLDS = Long.MAX_VALUE;
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
@@ -46,6 +49,31 @@ final class ItemHistories {
     /** Like {@link Match#objection}, for the items of earlier connectors too. */
     @Nullable
     String objection(Match match) {
+        String objection = objectionToRoutes(match);
+        if (objection != null
+                || match.sameTotal()
+                || !match.position()
+                        .isPartway(cameOtherwise.contains(match.before()) || metFewer.contains(match.before()))) {
+            return objection;
+        }
+        return match.position().isPartway(false)
+                ? "its items or their copies may have passed one part of the change, with another still ahead"
+                : "the change lies ahead of items that may be from before a change behind them";
+    }
+
+    /** The holders that items from behind an earlier edit can have been in at any time of this deployment. */
+    Set<Holder> everCameOtherwise() {
+        Map<String, Long> marks = new TreeMap<>(lineage.cameOtherwise());
+        marks.putAll(lineage.metFewer());
+        Set<Holder> holders = beyond(marks);
+        succession.matches().stream()
+                .map(Match::before)
+                .filter(holder -> marks.containsKey(holder.name()))
+                .forEach(holders::add);
+        return holders;
+    }
+
+    private @Nullable String objectionToRoutes(Match match) {
 
         boolean slips = match.easierWayOut() && metFewer.contains(match.before());
         if (match.objection() != null || (match.sameWayOut() && !slips)) {
@@ -92,7 +120,8 @@ final class ItemHistories {
             if (held.stream().anyMatch(stock -> (stock.kind() == End.Kind.CELL ? stock.front() : stock.items()) != 0)) {
                 Stock first = held.getFirst();
                 long all = first.kind() == End.Kind.CELL ? first.front() : first.front() + first.items();
-                narrowed.put(holder.name(), beyond.contains(holder) ? all : marks.getOrDefault(holder.name(), all));
+                long mark = marks.getOrDefault(holder.name(), all);
+                narrowed.put(holder.name(), beyond.contains(holder) || mark == WHATEVER_IT_HOLDS ? all : mark);
             }
         }
         return narrowed;
@@ -106,17 +135,33 @@ final class ItemHistories {
     }
 
     /** @param carried the matches whose items go to their heirs */
-    Lineage next(List<Match> carried, List<String> stranded) {
+    Lineage next(List<Match> carried, List<String> stranded, Set<String> lettersOrigins) {
         Set<String> readers = new TreeSet<>(succession.readersThatLoseWriters());
         boolean readersLeave = !readers.isEmpty();
         if (carried.stream().map(Match::before).anyMatch(wentElsewhere::contains)) {
             readers.addAll(lineage.formerReaders());
         }
+        Map<String, Long> pastEdits =
+                marks(carried, match -> !match.sameWayIn() || cameOtherwise.contains(match.before()));
+
+        Set<String> returning = Set.copyOf(Sets.intersection(lettersOrigins, lineage.withLettersPastEdits()));
+        Set<Holder> suspects = everCameOtherwise();
+        for (Match match : succession.matches()) {
+            Holder holder = match.before();
+            Holder heir = match.heir();
+            if (heir != null && holder.hasSlotIn(suspects.contains(holder) ? lettersOrigins : returning)) {
+                pastEdits.put(heir.name(), WHATEVER_IT_HOLDS);
+            }
+        }
         Map<String, Long> served = marks(carried, match -> readersLeave || wentElsewhere.contains(match.before()));
         return new Lineage(
                 stranded,
-                marks(carried, match -> !match.sameWayIn() || cameOtherwise.contains(match.before())),
-                marks(carried, match -> match.harderWayIn() || metFewer.contains(match.before())),
+                pastEdits,
+                marks(
+                        carried,
+                        match -> match.harderWayIn()
+                                || (match.position().editBehind() && !match.sameTotal())
+                                || metFewer.contains(match.before())),
                 served,
                 served.isEmpty() ? List.of() : List.copyOf(readers));
     }
@@ -147,6 +192,7 @@ final class ItemHistories {
 
     private boolean mayStillHold(Holder holder, long mark) {
         return holder.slots().size() > 1
+                || mark == WHATEVER_IT_HOLDS
                 || stocks.apply(holder).stream()
                         .anyMatch(
                                 stock -> holder.kind() == End.Kind.CELL ? stock.front() == mark : stock.front() < mark);

@@ -28,6 +28,7 @@ class InheritanceTest {
               filter<"value.to == '" + who + "'">(in, x) fifo<9>(x, y) transformer<"value.body">(y, out)
             }
             """;
+    private static final String PARTWAY = "one part of the change";
     private static final String FIRST = "feed#1/x->feed#1/y";
     private static final String SECOND = "feed#2/x->feed#2/y";
     private static final String THIRD = "feed#3/x->feed#3/y";
@@ -79,10 +80,12 @@ class InheritanceTest {
     void aBufferKeepsItsItemsWhenTheChannelsOnOneSideAreEdited() {
         String before = feeds("a", "b");
 
-        for (String edited : List.of(before.replace("value.to", "value.for"), before.replace("value.body", "value"))) {
+        for (String edited : List.of(
+                before.replace("value.to", "value.for"), before.replace("(in, b)", "(in, z) filter<\"true\">(z, b)"))) {
             assertThat(Bequest.of(before, edited, FIRST, SECOND).places())
                     .containsOnly(entry(FIRST, FIRST), entry(SECOND, SECOND));
         }
+        assertRefused(Bequest.of(before, before.replace("value.body", "value"), FIRST), PARTWAY);
         String both = before.replace("value.to", "value.for").replace("value.body", "value");
         assertRefused(Bequest.of(before, both, FIRST), "both change");
     }
@@ -185,8 +188,10 @@ class InheritanceTest {
         Definition after = Bequest.define(row.formatted(branch.formatted(newFork, newJoin)));
 
         assertRefused(new Bequest(before, atX("1"), after), "between a fork and its join");
-        assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(""))).places())
-                .hasSize(1);
+        assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(""))).inheritance.losses())
+                .as("without the join")
+                .hasSize(branch.contains("fifofull") ? 0 : 1)
+                .allMatch(loss -> loss.contains(PARTWAY));
     }
 
     @ParameterizedTest
@@ -199,13 +204,21 @@ class InheritanceTest {
         Definition before = Bequest.define(row.formatted("sync", "sync", "sync", "sync"));
         Definition opposite = Bequest.define(row.formatted(filter, "sync", "sync", filter));
 
-        assertRefused(new Bequest(before, both, opposite), "partners");
+        assertThat(new Bequest(before, both, opposite).inheritance.losses())
+                .hasSize(2)
+                .anyMatch(loss -> loss.contains("partners"));
         Bequest first = new Bequest(before, both, Bequest.define(row.formatted(filter, "sync", "sync", "sync")));
-        assertRefused(first.then(both, opposite), "from before a change");
+        assertThat(first.places()).hasSize(2);
+        assertThat(first.then(both, opposite).inheritance.losses())
+                .hasSize(2)
+                .anyMatch(loss -> loss.contains("from before a change"));
         for (String alike :
                 List.of(row.formatted(filter, "sync", filter, "sync"), row.formatted("sync", filter, "sync", filter))) {
-            assertThat(new Bequest(before, both, Bequest.define(alike)).places())
-                    .hasSize(2);
+            boolean inOneStepWithoutFork = head.contains("other, out") && alike.contains("sync(in, x)");
+            assertThat(new Bequest(before, both, Bequest.define(alike)).inheritance.losses())
+                    .as(alike)
+                    .hasSize(inOneStepWithoutFork ? 0 : 2)
+                    .allMatch(loss -> loss.contains(PARTWAY));
         }
     }
 
@@ -236,10 +249,16 @@ class InheritanceTest {
             Definition before = Bequest.define(row.formatted(back, join));
 
             assertRefused(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, newJoin))), "join");
+            assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, ""))).inheritance.losses())
+                    .as("without the join")
+                    .hasSize(join.isEmpty() ? 0 : 1)
+                    .allMatch(loss -> loss.contains(PARTWAY));
+            String filtered = row.formatted(back, join).replace("sync(in, x)", "filter<\"value > 0\">(in, x)");
+            assertThat(new Bequest(before, atX("1"), Bequest.define(filtered)).inheritance.losses())
+                    .as("a new filter before a fork or a join that is in the loop")
+                    .hasSize(join.contains("x") ? 1 : 0);
             for (String harmless : List.of(
-                    row.formatted(back, ""),
                     row.formatted(back, join).replace("fifo<9>", "fifo<20>"),
-                    row.formatted(back, join).replace("sync(in, x)", "filter<\"value > 0\">(in, x)"),
                     row.formatted(back, join).replace("xrouter(y,", "sync(y, z) xrouter(z,"))) {
                 assertThat(new Bequest(before, atX("1"), Bequest.define(harmless)).places())
                         .as(harmless)
@@ -266,7 +285,7 @@ class InheritanceTest {
         assertThat(first.then(atX("2"), after).places()).hasSize(1);
         assertThat(new Bequest(before, atX("1"), neither).then(atX("1"), after).places())
                 .hasSize(1);
-        assertThat(new Bequest(both, atX("1"), neither).places()).hasSize(1);
+        assertRefused(new Bequest(both, atX("1"), neither), PARTWAY);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -29,9 +30,9 @@ class RandomRewiringTest {
             "main(in, out) { %s syncdrain(in, p%d) fifo<9>(in, h) sync(h, out) sync(h, p0) }");
 
     /** @param until the number of the first item that was put after this connector had gone */
-    private record Era(Map<String, List<String>> alone, int until) {}
+    private record Era(Map<String, List<String>> alone, Set<String> readers, int until) {}
 
-    /** Each reader gets of each item, in order, what one of the connectors since its put would have given it. */
+    /** All readers together get of each item, in order, what one connector since its put would have given them. Only a reader that is newer than that connector may follow another. */
     @Test
     void heldItemsEndAsInOneOfTheConnectors() {
         assertThat(IntStream.range(0, SEEDS).filter(seed -> rewire(seed) > 1).count())
@@ -63,7 +64,7 @@ class RandomRewiringTest {
             Definition before = career.running();
             Bequest change = career.change(next.text());
             if (change != null) {
-                eras.add(new Era(alone(before, now), put));
+                eras.add(new Era(alone(before, now), now.readers(), put));
                 now = next;
                 carried +=
                         change.contents.values().stream().flatMap(List::stream).anyMatch(item -> item.startsWith("["))
@@ -72,21 +73,34 @@ class RandomRewiringTest {
             }
         }
         career.run().feed(ITEMS.subList(put, ITEMS.size()), now.readers());
-        eras.add(new Era(alone(career.running(), now), ITEMS.size()));
+        eras.add(new Era(alone(career.running(), now), now.readers(), ITEMS.size()));
 
-        for (String reader : now.readers()) {
-            String context = reader + " with seed " + seed + ":\n" + career;
-            List<String> got = career.taken(reader);
-            assertThat(got.stream().map(RandomRewiringTest::id).toList())
-                    .as(context)
-                    .isSorted();
-            IntStream.range(0, ITEMS.size())
-                    .forEach(id -> assertThat(only(id, got))
-                            .as(context)
-                            .isIn(eras.stream()
-                                    .filter(era -> id < era.until())
-                                    .map(era -> only(id, era.alone().getOrDefault(reader, List.of())))
-                                    .toList()));
+        String context = "seed " + seed + ":\n" + career;
+        Set<String> readers = now.readers();
+        Map<String, List<String>> got = Maps.toMap(readers, career::taken);
+        got.values()
+                .forEach(items -> assertThat(
+                                items.stream().map(RandomRewiringTest::id).toList())
+                        .as(context)
+                        .isSorted());
+        for (int item = 0; item < ITEMS.size(); item++) {
+            int id = item;
+            List<Era> since = eras.stream().filter(era -> id < era.until()).toList();
+            for (String reader : readers) {
+                assertThat(fate(id, Set.of(reader), got))
+                        .as(context)
+                        .isIn(since.stream()
+                                .map(era -> fate(id, Set.of(reader), era.alone()))
+                                .toList());
+            }
+            assertThat(IntStream.range(0, since.size()))
+                    .as("one connector for item " + id + " with " + context)
+                    .anyMatch(index -> {
+                        Set<String> lasting = new HashSet<>(readers);
+                        since.subList(index, since.size()).forEach(era -> lasting.retainAll(era.readers()));
+                        return fate(id, lasting, got)
+                                .equals(fate(id, lasting, since.get(index).alone()));
+                    });
         }
         return carried;
     }
@@ -142,6 +156,10 @@ class RandomRewiringTest {
         Reenactment run = new Reenactment(definition, new Random(0));
         assertThat(run.feed(ITEMS, pipelines.readers())).isEqualTo(ITEMS.size());
         return run.taken;
+    }
+
+    private static Map<String, List<String>> fate(int id, Set<String> readers, Map<String, List<String>> taken) {
+        return Maps.toMap(readers, reader -> only(id, taken.getOrDefault(reader, List.of())));
     }
 
     private static List<String> only(int id, List<String> items) {

@@ -53,8 +53,16 @@ final class Holders {
     /** Every circuit's number is below this. */
     final int circuitLimit;
 
+    final FlowGraph graph = new FlowGraph();
+
+    /** The channels that can make something of items from several inputs together. */
+    final BitSet combiners = new BitSet();
+
+    /** The channels that give each item to only one of their outputs. */
+    final BitSet choosers = new BitSet();
+
     private final Wiring wiring;
-    private final FlowGraph graph = new FlowGraph();
+    private final Map<Integer, Primitive.Keyed> keyedBuffers = new HashMap<>();
     private final Map<Integer, PortSet> ports = new LinkedHashMap<>();
     private final List<Found> found = new ArrayList<>();
     private final Map<Primitive, Long> labels = new HashMap<>();
@@ -70,7 +78,7 @@ final class Holders {
 
     private final ValueFlow values = new ValueFlow();
     private final Totals totals;
-    private final Map<String, Integer> readers = new HashMap<>();
+    final Map<String, Integer> readers = new HashMap<>();
     private final Circuits circuits;
     private final Joins joins;
 
@@ -90,6 +98,19 @@ final class Holders {
         found.forEach(each -> treatments.addHolder(each.vertex()));
         joins = treatments.joins(ways);
         circuits = profile(ways);
+    }
+
+    /** By vertex, a number for each port and holder. That of a port depends only on its name and direction. */
+    Map<Integer, Long> stations(long salt) {
+        Map<Integer, Long> stations = new HashMap<>();
+        ports.keySet()
+                .forEach(port -> stations.put(
+                        port,
+                        Hashes.of(
+                                graph.label(port),
+                                graph.edges(port, Direction.UP).size())));
+        found.forEach(each -> stations.put(each.vertex(), Hashes.of(salt, each.vertex())));
+        return stations;
     }
 
     /** The holders into which the contents of these can get, and these. */
@@ -234,6 +255,9 @@ final class Holders {
         String sort = keyed.outputNames() + " of " + keyed.inputNames() + " by " + keyed.key();
         int vertex = graph.add(Hashes.of(sort));
         connect(vertex, channel, true);
+        keyedBuffers.put(vertex, keyed);
+        combiners.set(vertex, channel.inputs().size() > 1);
+        choosers.set(vertex, keyed instanceof Primitive.Join);
         if (!(keyed instanceof Primitive.Delay)) {
             treatments.addExpression(vertex, channel);
             treatments.addFallible(vertex, graph.label(vertex));
@@ -268,7 +292,9 @@ final class Holders {
         }
         if (Joins.waitsForSeveral(primitive, channel.inputs().size())) {
             treatments.addJoin(vertex);
+            combiners.set(vertex);
         }
+        choosers.set(vertex, primitive instanceof Primitive.Router);
         spouts.set(vertex, channel.inputs().isEmpty());
         int firstCell = found.size();
         if (primitive instanceof Primitive.Rules rules) {
@@ -335,6 +361,7 @@ final class Holders {
                     holder,
                     vertex,
                     each.sort(),
+                    keyedBuffers.get(vertex),
                     puts[vertex],
                     takes[vertex],
                     gates[vertex],

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -46,6 +47,8 @@ final class Pairing {
     Pairing(List<Profile> old, List<Profile> next) {
         this.old = old;
         this.next = next;
+        pairKeyed(Profile::times);
+        pairKeyed(profile -> profile.mainName().isEmpty() ? null : profile.mainName());
         pairUnchanged();
         pairEdited();
         // Its author has joined a named node to more of the ports that were there, or to fewer.
@@ -70,6 +73,20 @@ final class Pairing {
                 && (vacancies.contains(Service.of(profile))
                         || profile.places().stream().anyMatch(vacancies::contains));
         return doubts.getOrDefault(profile, contested ? "has no clear successor in the new connector" : GONE);
+    }
+
+    /** Keyed buffers side by side may differ in nothing but their times. */
+    private void pairKeyed(Evidence evidence) {
+        List<Evidence> places = List.of(
+                Profile::likeness,
+                profile -> List.of(profile.wayIn(), profile.wayOut()),
+                Profile::wayIn,
+                Profile::wayOut);
+        for (Evidence place : places) {
+            pairWithinService(profile -> profile.keyed() == null || evidence.of(profile) == null
+                    ? null
+                    : Arrays.asList(evidence.of(profile), place.of(profile), profile.puts().digest));
+        }
     }
 
     private void pairUnchanged() {

@@ -1,11 +1,14 @@
 package dev.tidelock.compiler.compare;
 
+import dev.tidelock.model.Primitive;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a holder is and whom it serves, in terms that no node's name or position enters.
  *
  * @param sort tells buffers from cells, and cells by their own names
+ * @param keyed null for fifos and cells
  * @param puts the ports whose items can reach it
  * @param takes the ports that its items can reach
  * @param gates the ports whose items are drained together with its own
@@ -24,6 +27,7 @@ record Profile(
         Succession.Holder holder,
         int vertex,
         String sort,
+        Primitive.@Nullable Keyed keyed,
         PortSet puts,
         PortSet takes,
         PortSet gates,
@@ -63,6 +67,20 @@ record Profile(
     /** Whether it is a total that means the same as before at each port that stays. Other ports may come and go. */
     boolean sameTotalIn(Profile heir) {
         return total && heir.total && treatment.commonAfter == heir.treatment.commonAfter;
+    }
+
+    /** The settings of a keyed buffer that say when its items leave. */
+    List<Long> times() {
+        return switch (keyed) {
+            case null -> List.of();
+            case Primitive.Delay delay -> List.of(delay.millis());
+            case Primitive.Join join -> List.of(join.millis());
+            case Primitive.Jobs jobs -> List.of(jobs.leaseMillis(), (long) jobs.tries());
+        };
+    }
+
+    boolean isDelay() {
+        return keyed instanceof Primitive.Delay;
     }
 
     /** The readers of its items. What nobody reads serves those whom it lets through. */

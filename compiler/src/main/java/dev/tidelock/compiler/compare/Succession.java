@@ -60,6 +60,23 @@ public final class Succession {
     public record Slot(String name, int capacity, int initial) {}
 
     /**
+     * Where a holder's items are against all that differs between the connectors.
+     *
+     * @param editBehind whether one of them, or a copy of it, may have passed some of that
+     * @param editAhead whether one of them may yet pass some
+     * @param editBeforePartners whether some lies on the way of the items that they will meet
+     */
+    public record Position(boolean editBehind, boolean editAhead, boolean editBeforePartners) {
+        static final Position APART = new Position(false, false, false);
+        static final Position WITHIN = new Position(true, true, true);
+
+        /** Whether the items could end as in no one connector, given whether an earlier edit is behind them. */
+        public boolean isPartway(boolean earlierEditBehind) {
+            return earlierEditBehind ? editAhead || editBeforePartners : editBehind && editAhead;
+        }
+    }
+
+    /**
      * What becomes of one holder. Only those of dead letters can have the same heir.
      *
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
@@ -85,7 +102,8 @@ public final class Succession {
             boolean easierWayOut,
             boolean sameTotal,
             boolean newPort,
-            boolean sameStart) {
+            boolean sameStart,
+            Position position) {
         /** Whether it can hold anything but the connector's own tokens, if those places may have items from a port that is gone. */
         public boolean mayHoldItems(Set<String> stranded) {
             return circuit == NO_CIRCUIT || before.hasSlotIn(stranded);
@@ -94,11 +112,36 @@ public final class Succession {
         /** With an heir that an operator has chosen, of whose ways nothing is known to be the same. */
         public Match withHeir(Holder chosen) {
             return new Match(
-                    before, chosen, "as --keep says", circuit, null, false, false, true, false, false, false, false);
+                    before,
+                    chosen,
+                    "as --keep says",
+                    circuit,
+                    null,
+                    false,
+                    false,
+                    true,
+                    false,
+                    false,
+                    false,
+                    false,
+                    Position.WITHIN);
         }
 
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
-            return new Match(before, heir, remark, NO_CIRCUIT, null, true, true, false, false, false, false, true);
+            return new Match(
+                    before,
+                    heir,
+                    remark,
+                    NO_CIRCUIT,
+                    null,
+                    true,
+                    true,
+                    false,
+                    false,
+                    false,
+                    false,
+                    true,
+                    Position.APART);
         }
     }
 
@@ -129,6 +172,7 @@ public final class Succession {
             Profile heir = pairing.partner(profile);
             return heir != null && !profile.treatment().sameWayIn(heir.treatment());
         }));
+        EditZone zone = new EditZone(old, next, pairing);
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
@@ -146,7 +190,8 @@ public final class Succession {
                     heir != null && profile.course().isEasedIn(heir.course()),
                     heir != null && profile.sameTotalIn(heir),
                     heir != null && heir.takes().hasStranger,
-                    heir != null && profile.tokens() == heir.tokens()));
+                    heir != null && profile.tokens() == heir.tokens(),
+                    heir == null ? Position.WITHIN : zone.of(profile, heir)));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
     }

@@ -7,9 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /** Sums up, for every vertex at once, all that lies upstream or downstream of it. A loop is summed up as a whole. */
 final class Ways {
+    static final int NONE = -1;
+    static final int SEVERAL = -2;
+
     private final FlowGraph graph;
     private final List<int[]> components;
     private final int[] componentOf;
@@ -121,6 +125,28 @@ final class Ways {
             }
         }
         return digests;
+    }
+
+    /** The one number that {@code own} gives for each vertex and all beyond it, or {@link #NONE} or {@link #SEVERAL}. */
+    int[] sole(Direction direction, IntUnaryOperator own) {
+        int[] found = new int[graph.size()];
+        for (int[] members : farthestFirst(direction)) {
+            int sole = NONE;
+            for (int vertex : members) {
+                sole = either(sole, own.applyAsInt(vertex));
+                for (Edge edge : graph.edges(vertex, direction)) {
+                    sole = leaves(vertex, edge) ? either(sole, found[edge.to()]) : sole;
+                }
+            }
+            for (int vertex : members) {
+                found[vertex] = sole;
+            }
+        }
+        return found;
+    }
+
+    private static int either(int one, int other) {
+        return one == NONE || one == other ? other : other == NONE ? one : SEVERAL;
     }
 
     /** Of such digests, the part that leaves out the vertex's own label, unless a loop leads back to it. */

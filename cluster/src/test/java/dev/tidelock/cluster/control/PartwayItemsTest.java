@@ -1,0 +1,118 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Lineage;
+import dev.tidelock.cluster.catalog.Overrides;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No held item or dead letter may pass one part of a change as it was, and another as it will be. */
+class PartwayItemsTest {
+    private static final String ROW = "main(in, out) { %s(in, x) fifo<9>(x, y) %s(y, z) filter<\"value.%s\">(z, out) }";
+    private static final String SCALE = "transformer<\"value * 100\">";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            in->a | fifo1(in, a) filter<"value <= 5">(a, out) fifo1(in, b) filter<"value > 5">(b, out) | fifo1(in, a) filter<"value <= 2">(a, out) fifo1(in, b) filter<"value > 2">(b, out)
+            in->a | fifo1(in, a) filter<"value">(a, out) filter<"!value">(a, out) | fifo1(in, a) filter<"value">(a, out) fifo1(in, b) filter<"!value">(b, out)
+            in->out | fifo1(in, out) | fifo1(in, p[1]) transformer<"1">(in, q) fifo1(q, p[2]) join<"value", "2s", 9>(p[1..2], out, late)
+            in->x | fifo1(in, x) delay<"1h", 5>(x, out) | delay<"1h", 5>(in, x) fifo1(x, out)
+            x->out | delay<"1s", 5>(in, x) delay<"1h", 5>(x, out) | delay<"1h", 5>(in, x) delay<"1s", 5>(x, out)
+            """)
+    void anItemBetweenTwoPartsOfAChangeStopsIt(String buffer, String before, String after) {
+        String main = "main(in, out) { %s }";
+
+        assertThat(Bequest.of(main.formatted(before), main.formatted(after), buffer)
+                        .inheritance
+                        .losses())
+                .singleElement()
+                .asString()
+                .contains("--drop '" + buffer + "'");
+    }
+
+    @Test
+    void aJoinWithItemsKeepsTheOrderOfItsInputsButNotItsTime() {
+        String text =
+                "main(a, b, out) { sync(%s, p[1]) sync(%s, p[2]) join<\"value\", \"%s\", 9>(p[1..2], out, late) }";
+        String before = text.formatted("a", "b", "1h");
+
+        assertThat(Bequest.of(before, text.formatted("b", "a", "1h"), "p[1]->out")
+                        .inheritance
+                        .losses())
+                .hasSize(1);
+        assertThat(Bequest.of(before, text.formatted("a", "b", "2h"), "p[1]->out")
+                        .places())
+                .hasSize(1);
+    }
+
+    @Test
+    void delaysSideBySideKeepTheirItemsWhenTheirLinesAreSwapped() {
+        String second = "delay<\"1s\", 9>(in, s) sync(s, out) ";
+        String hour = "delay<\"1h\", 9>(in, h) sync(h, out) ";
+
+        assertThat(Bequest.of("main(in, out) {" + second + hour + "}", "main(in, out) {" + hour + second + "}", "in->h")
+                        .places())
+                .containsOnly(entry("in->h", "in->h"));
+    }
+
+    @Test
+    void aLetterGoesBackOnlyWhereAnItemWouldBeCarried() {
+        String broken = ROW.formatted(SCALE, "sync", "bad");
+        String moved = ROW.formatted("sync", SCALE, "good");
+
+        assertThat(withLetters(broken, ROW.formatted(SCALE, "sync", "good"))
+                        .inheritance
+                        .lineage()
+                        .heirOf("x->y", 1, 2))
+                .isEqualTo("x->y");
+        assertThat(withLetters(broken, moved).inheritance.lineage().heirOf("x->y", 1, 2))
+                .isNull();
+        assertThat(withLetters(broken, ROW.formatted("sync", "sync", "bad"))
+                        .then(PartwayItemsTest::letters, Bequest.define(moved))
+                        .inheritance
+                        .lineage()
+                        .heirOf("x->y", 1, 3))
+                .isNull();
+    }
+
+    @Test
+    void aLetterStaysIfItsBuffersNameHasPassedOnOrItsWayWasNotRecorded() {
+        String text = "main(in, %s) { fifo1(in, y) filter<\"value.ok\">(y, %<s) }";
+
+        assertThat(withLetters(text.formatted("a"), text.formatted("b"))
+                        .inheritance
+                        .lineage()
+                        .heirOf("in->y", 1, 2))
+                .isNull();
+        assertThat(Lineage.NONE.heirOf("in->y", 1, 2)).isNull();
+        assertThat(Lineage.NONE.heirOf("in->y", 2, 2)).isEqualTo("in->y");
+    }
+
+    @Test
+    void aRetriedLetterIsAnItemWhereNoPutCanReach() {
+        Definition closed = Bequest.define("main(out) { fifo1(old, x) filter<\"value.ok\">(x, out) }");
+        var retry = new Overrides(
+                List.of(), List.of(), "call", List.of(new Overrides.Letter(1, "x->dead-letter", 0, "old->x")));
+        var after = new Definition(closed.connector(), closed.placement(), closed.plan(), retry);
+
+        assertThat(new Bequest(closed, _ -> List.of(), after)
+                        .inheritance
+                        .lineage()
+                        .stranded())
+                .contains("old->x");
+    }
+
+    private static Bequest withLetters(String before, String after) {
+        return new Bequest(Bequest.define(before), PartwayItemsTest::letters, Bequest.define(after));
+    }
+
+    private static List<String> letters(String buffer) {
+        return Layout.BufferPlace.isForDeadLetters(buffer) ? List.of("1") : List.of();
+    }
+}

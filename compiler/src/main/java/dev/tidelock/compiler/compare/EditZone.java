@@ -1,0 +1,209 @@
+package dev.tidelock.compiler.compare;
+
+import dev.tidelock.compiler.compare.FlowGraph.Direction;
+import dev.tidelock.compiler.compare.FlowGraph.Edge;
+import dev.tidelock.compiler.compare.Hops.Entrance;
+import dev.tidelock.compiler.compare.Succession.Position;
+import dev.tidelock.model.End;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds each old holder's {@link Position} against the <i>edit</i>: the {@link Hops} that differ between two connectors.
+ * An item that has passed none of the edit ends as in the new connector, and one that has none ahead as in the old. The
+ * {@link Pairing} is not trusted, since a poor one only makes the edit larger.
+ */
+final class EditZone {
+    private final Holders old;
+    private final Holders next;
+    private final Pairing pairing;
+    private final FlowGraph graph;
+    private final Map<Integer, Long> oldStations;
+    private final Map<Integer, Long> newStations;
+
+    /** The stations whose own rules or times are part of the edit. */
+    private final Set<Integer> rewritten = new HashSet<>();
+
+    private final BitSet behind = new BitSet();
+    private final BitSet ahead = new BitSet();
+    private final BitSet aheadOfPartners = new BitSet();
+
+    EditZone(Holders old, Holders next, Pairing pairing) {
+        this.old = old;
+        this.next = next;
+        this.pairing = pairing;
+        graph = old.graph;
+        oldStations = old.stations(Hashes.of("old"));
+        newStations = next.stations(Hashes.of("new"));
+        pairStations();
+        findRetimed();
+        Hops before = new Hops(old, oldStations, new BitSet());
+        Hops after = new Hops(next, newStations, new BitSet());
+        List<Integer> exits = before.editedExits(after);
+        BitSet leadingToEdit = graph.reach(concat(exits, neighbours(rewritten, Direction.UP)), Direction.UP);
+        // With only a new reader ahead, an item ends as in the old connector at all of that one's ports.
+        List<Integer> exitsToOldPorts = before.editedExits(new Hops(next, newStations, onlyForNewReaders()));
+        ahead.or(graph.reach(concat(exitsToOldPorts, neighbours(rewritten, Direction.UP)), Direction.UP));
+        rewritten.forEach(leadingToEdit::set);
+        findPassed(before, after, exits);
+        findCopies(before, leadingToEdit);
+        findMeetings(before, before.editedEntrances(after));
+    }
+
+    Position of(Profile profile, Profile heir) {
+        int vertex = profile.vertex();
+        if (!oldStations.getOrDefault(vertex, 0L).equals(newStations.get(heir.vertex()))) {
+            return Position.WITHIN;
+        }
+        // A cell lies inside its channel, between the rules that fill it and those that read it.
+        boolean own = rewritten.contains(vertex);
+        // Later items of a writer that goes round it now could overtake its own.
+        boolean bypassed = profile.puts().without(heir.puts()).findAny().isPresent();
+        return new Position(
+                behind.get(vertex) || (own && !profile.treatment().sameWayIn(heir.treatment())),
+                ahead.get(vertex) || bypassed || (own && !profile.treatment().sameWayOut(heir.treatment())),
+                aheadOfPartners.get(vertex));
+    }
+
+    private BitSet onlyForNewReaders() {
+        Set<Long> known = new HashSet<>(oldStations.values());
+        Set<Integer> added = next.readers.values().stream()
+                .filter(port -> !known.contains(newStations.get(port)))
+                .collect(Collectors.toSet());
+        BitSet branches = next.graph.reach(added, Direction.UP);
+        List<Integer> others = IntStream.range(0, next.graph.size())
+                .filter(vertex -> !branches.get(vertex) || known.contains(newStations.get(vertex)))
+                .boxed()
+                .toList();
+        branches.andNot(next.graph.reach(others, Direction.UP));
+        return branches;
+    }
+
+    private void pairStations() {
+        BitSet paired = new BitSet();
+        BitSet heirs = new BitSet();
+        for (Profile profile : old.profiles) {
+            Profile heir = pairing.partner(profile);
+            if (heir != null && !paired.get(profile.vertex()) && !heirs.get(heir.vertex())) {
+                paired.set(profile.vertex());
+                heirs.set(heir.vertex());
+                newStations.put(heir.vertex(), oldStations.get(profile.vertex()));
+                if (profile.holder().kind() == End.Kind.CELL
+                        && graph.label(profile.vertex()) != next.graph.label(heir.vertex())) {
+                    rewritten.add(profile.vertex());
+                }
+            }
+        }
+    }
+
+    /** New times are meant for held items too, unless they may be another buffer's, or a wait moves between delays. */
+    private void findRetimed() {
+        List<Profile> all = concat(old.profiles, next.profiles);
+        Map<String, Long> sorts = all.stream().collect(Collectors.groupingBy(Profile::sort, Collectors.counting()));
+        Map<Long, Long> ways = all.stream().collect(Collectors.groupingBy(EditZone::service, Collectors.counting()));
+        long editedDelays = all.stream()
+                .filter(profile -> profile.isDelay() && !keepsTimes(profile))
+                .count();
+        for (Profile profile : old.profiles) {
+            Profile heir = pairing.partner(profile);
+            if (heir == null || keepsTimes(profile)) {
+                continue;
+            }
+            boolean named = !profile.mainName().isEmpty() && profile.mainName().equals(heir.mainName());
+            boolean alone = sorts.getOrDefault(profile.sort(), 0L) == 2
+                    || (service(profile) == service(heir) && ways.getOrDefault(service(heir), 0L) == 2);
+            behind.set(profile.vertex(), !named && !alone);
+            if ((!named && !alone) || (profile.isDelay() && editedDelays > 2)) {
+                ahead.set(profile.vertex());
+                rewritten.add(profile.vertex());
+            }
+        }
+    }
+
+    private static long service(Profile profile) {
+        return Hashes.of(Hashes.of(profile.sort()), Hashes.of(profile.puts().digest, profile.takes().digest));
+    }
+
+    private boolean keepsTimes(Profile profile) {
+        Profile partner = pairing.partner(profile);
+        return partner != null && partner.times().equals(profile.times());
+    }
+
+    /** Where an item can be that has made an edited hop. A new writer's hop is not one that it can have made. */
+    private void findPassed(Hops before, Hops after, List<Integer> exits) {
+        Set<Long> entered = new HashSet<>(before.enteredOtherwise(after));
+        entered.addAll(after.enteredOtherwise(before));
+        BitSet beyondExits = graph.reach(neighbours(exits, Direction.DOWN), Direction.DOWN);
+        List<Integer> starts = beyondExits.stream()
+                .filter(vertex -> entered.contains(oldStations.get(vertex)))
+                .boxed()
+                .toList();
+        behind.or(graph.reach(concat(starts, neighbours(rewritten, Direction.DOWN)), Direction.DOWN));
+    }
+
+    /** Where an item can be while a copy of it has gone through the edit by another branch. */
+    private void findCopies(Hops before, BitSet leadingToEdit) {
+        List<Integer> starts = new ArrayList<>();
+        before.forks().forEach(fork -> {
+            List<Integer> branches = neighbours(List.of(fork), Direction.DOWN);
+            starts.addAll(besideAnother(branches, leadingToEdit::get));
+        });
+        behind.or(graph.reach(starts, Direction.DOWN));
+    }
+
+    /** An item has the edit ahead of it too if it will meet one that comes through another part of the edit. */
+    private void findMeetings(Hops before, List<Entrance> edited) {
+        Map<Integer, Set<Integer>> editedInputs = new HashMap<>();
+        edited.forEach(entrance -> editedInputs
+                .computeIfAbsent(entrance.station(), _ -> new HashSet<>())
+                .add(entrance.node()));
+        int[] origins = new Ways(graph).sole(Direction.UP, vertex -> {
+            int count = editedInputs.getOrDefault(vertex, Set.of()).size();
+            return count > 1 ? Ways.SEVERAL : count == 1 || rewritten.contains(vertex) ? vertex : Ways.NONE;
+        });
+        List<Integer> mixing = new ArrayList<>();
+        List<Integer> waiting = new ArrayList<>();
+        before.meetings().forEach(meeting -> {
+            List<Integer> inputs = neighbours(List.of(meeting), Direction.UP);
+            Set<Integer> direct = editedInputs.getOrDefault(meeting, Set.of());
+            Predicate<Integer> reached = input -> origins[input] != Ways.NONE || direct.contains(input);
+            long count = inputs.stream().filter(reached).count();
+            if (count > 1 && origins[meeting] == Ways.SEVERAL) {
+                mixing.add(meeting);
+            }
+            aheadOfPartners.set(meeting, count > 0);
+            waiting.addAll(besideAnother(inputs, reached));
+        });
+        ahead.or(graph.reach(mixing, Direction.UP));
+        aheadOfPartners.or(graph.reach(waiting, Direction.UP));
+    }
+
+    /** Those of the vertices for which another of them is chosen. */
+    private static List<Integer> besideAnother(List<Integer> vertices, Predicate<Integer> chosen) {
+        long count = vertices.stream().filter(chosen).count();
+        return vertices.stream()
+                .filter(vertex -> count > (chosen.test(vertex) ? 1 : 0))
+                .toList();
+    }
+
+    private List<Integer> neighbours(Collection<Integer> vertices, Direction direction) {
+        return vertices.stream()
+                .flatMap(vertex -> graph.edges(vertex, direction).stream())
+                .map(Edge::to)
+                .toList();
+    }
+
+    private static <T> List<T> concat(List<T> first, List<T> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}
