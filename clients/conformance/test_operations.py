@@ -95,6 +95,17 @@ class Operations(Case):
         self.assertEqual(writer.put("fine")["seq"], 1)
 
     @for_each_client
+    def test_no_put_of_a_named_writer_passes_a_bad_value(self, driver: Driver) -> None:
+        source = self.cluster.new_queue()[0]
+        writer = driver.writer(source, client="import")
+        writer.put("first")
+        with self.rejects("BAD_REQUEST"):
+            writer.call("put", value={"json": "{oops"})
+        with self.rejects("BAD_REQUEST: no operation after seq 2"):
+            writer.put("third")
+        self.assertEqual(driver.writer(source, client="import").put("mended")["seq"], 2)
+
+    @for_each_client
     def test_mistakes_name_their_cause(self, driver: Driver) -> None:
         source, sink = self.cluster.new_queue()
         with self.rejects("NOT_FOUND: .*nowhere"):

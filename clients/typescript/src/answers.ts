@@ -3,6 +3,13 @@ import { type Completed, Payload, type Taken, type Unknown } from "./values.js";
 import type { Call, Operation, Window, Word } from "./window.js";
 import { type CompletedRun, type NotCompleted, toError, toNumber, toStepId } from "./wire.js";
 
+const BEHIND = "no operation after seq";
+
+/** Whether an operation failed only because an earlier one was rejected. */
+export function isBehindRejection(error: TidelockError): boolean {
+  return error.message.startsWith(BEHIND);
+}
+
 /** Passes words on to the callers. */
 export interface Listener {
   onUnknown(call: Call, unknown: Unknown): void;
@@ -18,13 +25,15 @@ export class Answers {
   readonly #window: Window;
   readonly #puts: boolean;
   readonly #listener: Listener;
+  readonly #mayReuseSeq: () => boolean;
   /** Every operation below this is reported. */
   #reportFrom = 0;
 
-  constructor(window: Window, puts: boolean, listener: Listener) {
+  constructor(window: Window, puts: boolean, listener: Listener, mayReuseSeq: () => boolean) {
     this.#window = window;
     this.#puts = puts;
     this.#listener = listener;
+    this.#mayReuseSeq = mayReuseSeq;
   }
 
   settledThrough(): number {
@@ -106,13 +115,13 @@ export class Answers {
       return;
     }
     this.#fail(operation, error);
-    if (operation.seq === this.#window.next - 1) {
+    if (operation.seq === this.#window.next - 1 && this.#mayReuseSeq()) {
       this.#window.retractNewest();
       return;
     }
     // The seq is still free, and the cluster would hold every later operation until someone used it. So each that was
     // sent goes again as cancelled, and fails when the cluster says that it has let go of it.
-    const why = `no operation after seq ${operation.seq} happened, because of it: ${error.message}`;
+    const why = `${BEHIND} ${operation.seq} happened, because of it: ${error.message}`;
     this.gapError = new TidelockError(error.code, why);
     this.#gapSeq = operation.seq;
     for (const later of this.#window.operations.values()) {

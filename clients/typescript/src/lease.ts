@@ -8,6 +8,8 @@ const RENEWALS_PER_LEASE = 3;
 /** Node would run a longer timer at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 const MAX_ERROR_CHARACTERS = 4096;
+/** The cluster refuses a longer delay. */
+const MAX_RETRY_MS = 3650 * 24 * 3_600_000;
 
 /** One attempt at a job. */
 export interface Job<Value = unknown> {
@@ -76,7 +78,7 @@ export class Lease {
     return toPayload({
       ticket: this.job.ticket,
       error: message.slice(0, MAX_ERROR_CHARACTERS).toWellFormed(),
-      retryMs,
+      retryMs: Math.min(Math.ceil(retryMs), MAX_RETRY_MS),
     });
   }
 }

@@ -65,7 +65,7 @@ export class Session implements Listener {
     this.window = new Window(settings.window);
     this.#putters = new Putters(port, this.window, settings.resume);
     this.takers = new Takers(this.window);
-    this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers);
+    this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers, () => this.#mayReuseSeq());
     const acceptsFeeds = !puts && settings.acceptsFeeds;
     const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";
@@ -236,6 +236,11 @@ export class Session implements Listener {
       this.#done.sendAgain();
     }
     this.#done.saved(toNumber(response.doneSaved));
+  }
+
+  /** A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers. */
+  #mayReuseSeq(): boolean {
+    return !this.#puts || (this.#putters.backlog.length === 0 && !this.settings.resume);
   }
 
   #progressed(): void {

@@ -1,5 +1,6 @@
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isBehindRejection } from "./answers.js";
 import { OutcomeErasedError, TidelockError } from "./errors.js";
 import { type Job, Lease } from "./lease.js";
 import type { Reader, Writer } from "./ports.js";
@@ -195,6 +196,7 @@ export class Worker {
         return told.outcome === "completed" ? undefined : told.reason;
       } catch (error) {
         if (!(error instanceof TidelockError)) throw error;
+        if (isBehindRejection(error)) continue;
         if (error.code === "BAD_REQUEST" || error.code === "TOO_LARGE") return error.message;
         // Under the next name, it could be put a second time.
         if (error instanceof OutcomeErasedError) return undefined;

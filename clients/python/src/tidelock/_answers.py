@@ -1,11 +1,19 @@
 """Applies the cluster's answers to a window, and reports how each operation ends. Guarded by the session's lock."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import Code, TidelockError, from_wire, in_doubt, rules_out
 from tidelock._values import Completed, Payload, Refused, Unknown
 from tidelock._window import NEVER, Call, Operation, Window, Word
+
+_BEHIND = "no operation after seq"
+
+
+def is_behind_rejection(error: TidelockError) -> bool:
+    """Whether an operation failed only because an earlier one was rejected."""
+    return error.message.startswith(_BEHIND)
 
 
 class Listener(Protocol):
@@ -19,13 +27,14 @@ class Listener(Protocol):
 
 
 class Answers:
-    def __init__(self, window: Window, puts: bool, listener: Listener) -> None:
+    def __init__(self, window: Window, puts: bool, listener: Listener, may_reuse_seq: Callable[[], bool]) -> None:
         # Why the session can start nothing more, if a rejection has left a gap in its numbers.
         self.gap_error: TidelockError | None = None
         self._gap_seq = 0
         self._window = window
         self._puts = puts
         self._listener = listener
+        self._may_reuse_seq = may_reuse_seq
         # Every operation below this is reported.
         self._report_from = 0
 
@@ -92,12 +101,12 @@ class Answers:
             self._end(operation, error)
             return
         self._fail(operation, error)
-        if operation.seq == self._window.next - 1:
+        if operation.seq == self._window.next - 1 and self._may_reuse_seq():
             self._window.retract_newest()
             return
         # The seq is still free, and the cluster would hold every later operation until someone used it. So each that
         # was sent goes again as cancelled, and fails when the cluster says that it has let go of it.
-        why = f"no operation after seq {operation.seq} happened, because of it: {error}"
+        why = f"{_BEHIND} {operation.seq} happened, because of it: {error}"
         self.gap_error, self._gap_seq = TidelockError(error.code, why), operation.seq
         for later in self._window.operations.values():
             if later.seq > operation.seq and later.word is None:

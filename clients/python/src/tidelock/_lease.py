@@ -14,6 +14,8 @@ _TICKET = re.compile(r"[0-9]+-[0-9a-f]+-([0-9]{1,18})")
 # Two renewals in a row may be late.
 _RENEWALS_PER_LEASE = 3
 _MAX_ERROR_CHARACTERS = 4096
+# The cluster refuses a longer delay.
+_MAX_RETRY_SECONDS = 3650 * 24 * 3600
 
 
 @dataclass
@@ -72,7 +74,7 @@ class Lease:
 
     def failure(self, error: BaseException) -> Payload:
         if isinstance(error, RetryLater):
-            return self.error(str(error.message), error.delay)
+            return self.error(str(error.message), min(error.delay, _MAX_RETRY_SECONDS))
         return self.error(f"{type(error).__name__}: {error}")
 
     def error(self, message: str, delay: float = 0) -> Payload:

@@ -57,7 +57,7 @@ class Session:
         self.putters = Putters(port, self.window, self.news, holds=options.resume)
         self.takers = Takers(self.window, self.news)
         self._callers: Putters | Takers = self.putters if puts else self.takers
-        self.answers = Answers(self.window, puts, self._callers)
+        self.answers = Answers(self.window, puts, self._callers, self._may_reuse_seq)
         self._unattended = Batch(self._put_unattended)
         # How many more puts may join the newest batch.
         self._sure_room = 0
@@ -340,6 +340,10 @@ class Session:
             self._done.send_again()
         if response.done_saved:
             self.news += [(promise, None, None) for promise in self._done.saved(response.done_saved)]
+
+    def _may_reuse_seq(self) -> bool:
+        """A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers."""
+        return not (self._puts and (self.putters.backlog or self.options.resume))
 
     def _admit(self) -> None:
         if self.failure is None and self.answers.gap_error is None:

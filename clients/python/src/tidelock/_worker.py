@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import cast
 
+from tidelock._answers import is_behind_rejection
 from tidelock._errors import Code, OutcomeErasedError, TidelockError
 from tidelock._lease import Lease
 from tidelock._options import SessionOptions
@@ -196,7 +197,7 @@ class WorkerTasks:
             except OutcomeErasedError:
                 return None  # Under the next name, it could be put a second time.
             except TidelockError as error:
-                if error.code in (Code.BAD_REQUEST, Code.TOO_LARGE):
+                if error.code in (Code.BAD_REQUEST, Code.TOO_LARGE) and not is_behind_rejection(error):
                     return error.message
                 await asyncio.sleep(TICK_SECONDS)
 

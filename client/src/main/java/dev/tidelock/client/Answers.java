@@ -7,12 +7,15 @@ import dev.tidelock.client.proto.Completed;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the cluster's answers to a {@link Window}, and reports how each operation ends. Needs the session's lock. */
 final class Answers {
     /** How long after its timeout an operation waits for the cluster's own verdict. */
     static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final String BEHIND = "no operation after seq ";
 
     /** Passes words on to the callers. */
     interface Listener {
@@ -24,14 +27,21 @@ final class Answers {
 
     private final Window window;
     private final Listener listener;
+    private final BooleanSupplier mayReuseSeq;
     /** Every operation below this has had its last word. */
     private long reportFrom;
     /** The first rejection that left a gap in the numbers, and what it means for every later operation. */
     private @Nullable Failure gap;
 
-    Answers(Window window, Listener listener) {
+    Answers(Window window, Listener listener, BooleanSupplier mayReuseSeq) {
         this.window = window;
         this.listener = listener;
+        this.mayReuseSeq = mayReuseSeq;
+    }
+
+    /** Whether an operation failed only because an earlier one was rejected. */
+    static boolean isBehindRejection(TidelockException error) {
+        return String.valueOf(error.getMessage()).startsWith(BEHIND);
     }
 
     /** Why the session can start nothing more, if a rejection has left a gap. */
@@ -125,13 +135,13 @@ final class Answers {
             return;
         }
         fail(seq, error);
-        if (seq == window.next() - 1) {
+        if (seq == window.next() - 1 && mayReuseSeq.getAsBoolean()) {
             window.retractNewest();
             return;
         }
         // The seq is still free, and the cluster would hold every later operation until someone used it. So each that
         // was sent goes again as cancelled, and fails when the cluster says that it has let go of it.
-        String why = "no operation after seq " + seq + " happened, because of it: " + error.getMessage();
+        String why = BEHIND + seq + " happened, because of it: " + error.getMessage();
         gap = new Failure(seq, new TidelockException(error.code(), why));
         for (long later = seq + 1; later < window.next(); later++) {
             Slot slot = window.slot(later);

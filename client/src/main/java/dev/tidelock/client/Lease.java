@@ -23,6 +23,8 @@ final class Lease {
     private static final int RENEWALS_PER_LEASE = 3;
 
     private static final int MAX_ERROR_CHARS = 4096;
+    /** The cluster refuses a longer delay. */
+    private static final long MAX_RETRY_MILLIS = TimeUnit.DAYS.toMillis(3650);
 
     // An item may have 1,000 levels. A job lies one level down, and so does a result's value.
     private static final JsonFactory JOBS = parsers(Integer.MAX_VALUE);
@@ -109,7 +111,8 @@ final class Lease {
     Payload failure(String message, long retryMillis) {
         StringBuilder fields = new StringBuilder("\"");
         JsonStringEncoder.getInstance().quoteAsString(Ascii.truncate(message, MAX_ERROR_CHARS, "…"), fields);
-        return report("error", ByteString.copyFromUtf8(fields + "\",\"retryMs\":" + retryMillis));
+        return report(
+                "error", ByteString.copyFromUtf8(fields + "\",\"retryMs\":" + Math.min(retryMillis, MAX_RETRY_MILLIS)));
     }
 
     private Payload report(String field, ByteString json) {

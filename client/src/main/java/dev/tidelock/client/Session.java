@@ -93,7 +93,7 @@ final class Session implements Link.Listener {
         ticker = new Ticker(servers.loop(), this::tick);
         window = new Window(options.window());
         takers = new Takers(window, news);
-        answers = new Answers(window, puts ? putters : takers);
+        answers = new Answers(window, puts ? putters : takers, this::mayReuseSeq);
         Open open = Open.newBuilder()
                 .setPort(port)
                 .setClient(options.client())
@@ -129,6 +129,11 @@ final class Session implements Link.Listener {
 
     private boolean resumes() {
         return !options.forgetOnClose() && !options.shared();
+    }
+
+    /** Whether the next put may have a rejected one's seq. Not if it was made already, or if a later run goes by the numbers. */
+    private boolean mayReuseSeq() {
+        return !puts || (blockedCallers == 0 && !resumes());
     }
 
     private boolean resumesTheNameOf(Session other) {

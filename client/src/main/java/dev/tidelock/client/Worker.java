@@ -238,7 +238,8 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void onError(long seq, TidelockException error) {
-            if (error.code() == Code.BAD_REQUEST || error.code() == Code.TOO_LARGE) {
+            boolean rejected = error.code() == Code.BAD_REQUEST || error.code() == Code.TOO_LARGE;
+            if (rejected && !Answers.isBehindRejection(error)) {
                 settle(error.getMessage());
             } else if (error.isOutcomeErased()) {
                 // Under the next name, it could be put a second time.

@@ -13,8 +13,10 @@ import dev.tidelock.cluster.api.Why;
 import dev.tidelock.model.Json;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,8 @@ final class Events implements Callback, AutoCloseable {
     private static final Duration SIGNAL_PATIENCE = Duration.ofSeconds(8);
     /** How long a reader stays open for the outcomes of cancelled takes. */
     private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(3);
+    /** An overdue outcome is taken to be on its way while others come less than this apart. */
+    private static final Duration SILENCE = Duration.ofSeconds(1);
 
     /** The library warns here of what keeps a session from the cluster. The field keeps the setting alive. */
     private static final Logger LIBRARY_LOG = Logger.getLogger(Tidelock.class.getPackageName());
@@ -76,6 +80,12 @@ final class Events implements Callback, AutoCloseable {
     private CompletableFuture<Boolean> doneSaved = CompletableFuture.completedFuture(false);
     private boolean explained;
 
+    /** Operations that are well past their timeouts, and unanswered. */
+    private final Set<Long> late = ConcurrentHashMap.newKeySet();
+
+    private volatile long answeredNanos = System.nanoTime();
+    private volatile boolean gaveUp;
+
     Events(Tidelock cluster, PortSession session) {
         this.cluster = cluster;
         this.session = session;
@@ -101,6 +111,7 @@ final class Events implements Callback, AutoCloseable {
     /** Call once the last event has been dealt with. */
     Event next() throws InterruptedException {
         while (true) {
+            giveUpIfSilent();
             closeIfDue();
             Optional<Event> event = queue.poll(EXPLAIN_AFTER.toMillis(), TimeUnit.MILLISECONDS);
             if (event == null && !explained && !ending && session.outstanding() > 0) {
@@ -154,10 +165,17 @@ final class Events implements Callback, AutoCloseable {
 
     @Override
     public void onOutcome(Outcome outcome) {
+        if (!(outcome instanceof Outcome.Unknown)) {
+            answeredNanos = System.nanoTime();
+            late.remove(outcome.seq());
+        }
         switch (outcome) {
             case Outcome.Completed completed -> add(new Completed(completed));
             case Outcome.Refused refused -> add(new Refused(refused.seq(), refused.reason()));
-            case Outcome.Unknown _ -> end();
+            case Outcome.Unknown unknown -> {
+                late.add(unknown.seq());
+                giveUpIfSilent();
+            }
         }
     }
 
@@ -177,6 +195,18 @@ final class Events implements Callback, AutoCloseable {
     public void close() {
         closeSession().join();
         handled.countDown();
+    }
+
+    /** Whether it cancelled what waited because the cluster did not answer in time. */
+    boolean gaveUp() {
+        return gaveUp;
+    }
+
+    private void giveUpIfSilent() {
+        if (!ending && !late.isEmpty() && System.nanoTime() - answeredNanos >= SILENCE.toNanos()) {
+            gaveUp = true;
+            end();
+        }
     }
 
     private void add(Event event) {

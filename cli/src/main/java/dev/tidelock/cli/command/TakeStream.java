@@ -43,6 +43,7 @@ final class TakeStream {
     private volatile boolean outOfTime;
     private volatile boolean writing;
     private boolean outputClosed;
+    private boolean metBytes;
     private long wanted;
     private long asked;
     private long written;
@@ -147,7 +148,7 @@ final class TakeStream {
         if (writtenItems != null && writtenItems.wasWrittenEarlier(outcome)) {
             release(outcome);
             wanted -= keptOnly ? 1 : 0;
-        } else if (unwritten == 0 && !outOfTime && canRelease() && tryToWrite(outcome)) {
+        } else if (unwritten == 0 && !outOfTime && canRelease() && canShow(outcome) && tryToWrite(outcome)) {
             release(outcome);
             written++;
             wanted--;
@@ -160,6 +161,12 @@ final class TakeStream {
     /** Once the session is closing or has ended, the name's next run would get the item again. */
     private boolean canRelease() {
         return writtenItems == null || reader.isOpen();
+    }
+
+    /** Collected lines are meant to be put again, and a plain line would turn opaque bytes into JSON. */
+    private boolean canShow(Outcome.Completed outcome) {
+        metBytes = keptOnly && !options.output.json && outcome.item().opaque();
+        return !metBytes;
     }
 
     private void release(Outcome.Completed outcome) {
@@ -190,6 +197,9 @@ final class TakeStream {
 
     private int conclude() {
         boolean safe = noteWhatIsWritten();
+        if (metBytes) {
+            Output.note("The next item is opaque bytes, which only --json tells from JSON, as valueBase64.");
+        }
         if (unwritten > 0) {
             Output.note("%sThe cluster keeps %s that could not be written. To get them: %s"
                     .formatted(
@@ -212,6 +222,12 @@ final class TakeStream {
             when count != ENDLESS && unwritten == 0 && wanted > 0 -> options.reportRefused("take", reader, refused);
             case null, default -> unwritten > 0 || (count != ENDLESS && wanted > 0) ? Failure.REFUSED : 0;
         };
+        boolean explained = setback instanceof Events.Unknown || (setback != null && count != ENDLESS);
+        if (events.gaveUp() && wanted > 0 && !explained) {
+            Output.note("Stopped after %s, because the cluster did not answer in time. More may be left."
+                    .formatted(Output.count(written, "item")));
+            exitCode = Failure.REFUSED;
+        }
         return safe ? exitCode : Failure.UNKNOWN;
     }
 
@@ -240,6 +256,9 @@ final class TakeStream {
         boolean collects = keptOnly || options.client == null;
         List<String> words =
                 new ArrayList<>(List.of(collects ? "collect" : "take", reader.port(), "--client", reader.client()));
+        if (metBytes) {
+            words.add("--json");
+        }
         if (collects) {
             words.addAll(
                     options.client == null ? List.of("--erase") : writtenItems == null ? List.of("--keep") : List.of());

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""A job runs again if its worker dies or is cut off for a whole lease (docs/clients.md, Workers), and "the lease bounds
+only how long a dead worker's jobs wait" (docs/patterns.md). So one worker that goes silent must not use up all the
+tries of jobs that no handler has seen, while another worker is idle.
+
+Two idle workers serve jobs with a lease of 3 s and three tries. One is frozen, as by a power cut or a cut link, and
+then ten jobs a second come. With --control it is killed instead, which closes its connection."""
+
+import signal
+import time
+
+from harness.cluster import Cluster, Verdict, options, require, run, say
+from harness.services import command, hear, start
+
+JOBS = 100
+SERVICE = """
+import sys, tidelock
+worker = tidelock.connect().worker("j/work", "j/result", lambda job: job.value, concurrency=int(sys.argv[1]))
+print("ready")
+worker.wait()"""
+
+
+def case() -> Verdict:
+    args = options(lease=3, concurrency=200, control=False)
+    with Cluster(1) as c:
+        ports = "(in, work, result, out, failed)"
+        c.deploy("j", f'{ports} {{ jobs<"", "{args.lease}s", 3, 1000>{ports} }}')
+        workers = [start(c, command(c, "python", SERVICE), args.concurrency) for _ in range(2)]
+        for worker in workers:
+            hear(worker)
+        time.sleep(1)
+        workers[0].send_signal(signal.SIGKILL if args.control else signal.SIGSTOP)
+        for number in range(1, JOBS + 1):
+            time.sleep(0.1)
+            c.put("j/in", "w", number, number).check()
+        time.sleep(3 * args.lease + 3)
+        out, failed = c.drain("j/out")[0], c.drain("j/failed")[0]
+    require(len(out) + len(failed) == JOBS, f"{len(out) + len(failed)} of {JOBS} jobs left")
+    say(*failed[:1])
+    return not failed, f"{len(failed)} of {JOBS} jobs failed without reaching any handler"
+
+
+if __name__ == "__main__":
+    run(case)
