@@ -31,9 +31,10 @@ metadata:
 spec:
   serviceName: servers
   replicas: 3
-  # The first server cannot become ready alone. Updates still go one at a time, each waiting for /readyz.
+  # The first server cannot become ready alone.
   podManagementPolicy: Parallel
-  updateStrategy: {type: RollingUpdate}
+  # With Parallel, a rolling update would stop a server while another is down. So pods are deleted by hand.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: tidelock}
   template:
@@ -116,6 +117,21 @@ spec:
                     - {key: ca.pem, path: tidelock-2/ca.pem}
                     - {key: server.pem, path: tidelock-2/server.pem}
                     - {key: server.key, path: tidelock-2/server.key}
+              - secret:
+                  name: tidelock-0
+                  optional: true
+                  items:
+                    - {key: revoked.txt, path: tidelock-0/revoked.txt}
+              - secret:
+                  name: tidelock-1
+                  optional: true
+                  items:
+                    - {key: revoked.txt, path: tidelock-1/revoked.txt}
+              - secret:
+                  name: tidelock-2
+                  optional: true
+                  items:
+                    - {key: revoked.txt, path: tidelock-2/revoked.txt}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

@@ -1,5 +1,6 @@
 package dev.tidelock.engine;
 
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.List;
 
@@ -21,6 +22,11 @@ public interface Session {
      * who asked under that ticket. There is no answer, but whatever the caller hears next waits for the withdrawal.
      */
     void withdraw(long seq);
+
+    /** A {@link #done} that comes with operations. If the port has the other direction, it was meant for another, and does nothing. */
+    default void doneBefore(Operation operation, long seq) {
+        done(seq);
+    }
 
     void put(long seq, Value value, long timeoutNanos);
 

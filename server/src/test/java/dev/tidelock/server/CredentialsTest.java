@@ -208,6 +208,19 @@ class CredentialsTest {
     }
 
     @Test
+    void aWaitingTakeEndsWithItsToken() {
+        cluster.deploy("bills", "import reo.fifo; bills(in, out) { fifo<10>(in, out) }");
+        Http good = as(authority.issueToken(Grants.ALL, HOUR).text());
+        Http brief = as(authority.issueToken(Grants.ALL, Duration.ofSeconds(3)).text());
+        String take = "{\"port\": \"bills/out\", \"seq\": 1, \"timeoutMs\": 15000, \"client\": ";
+        // On a slow machine the token may have expired before the take arrives.
+        assertThat(brief.post("take", take + "\"brief\"}").toString()).contains("the token expired");
+        assertThat(put(good, "bills/in", "writer").status()).isEqualTo(200);
+        assertThat(put(good, "bills/in", "second-writer").status()).isEqualTo(200);
+        assertThat(good.post("take", take + "\"good\"}").status()).isEqualTo(200);
+    }
+
+    @Test
     void noTokenWorksWhileALineRevokesNothingAndOpenSessionsWait() throws Exception {
         Token lost = authority.issueToken(CRANES, HOUR);
         try (var tidelock =

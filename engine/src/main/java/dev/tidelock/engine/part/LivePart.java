@@ -2,7 +2,6 @@ package dev.tidelock.engine.part;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
@@ -14,7 +13,6 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.engine.turn.Firing;
-import dev.tidelock.model.Value;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -47,7 +45,6 @@ public final class LivePart {
     public final BacklogQuota backlog;
     public final Tracers tracers;
     public final Revisions revisions;
-    public long waitingBytes;
     public long keptBytes;
     public long steps;
 
@@ -166,11 +163,6 @@ public final class LivePart {
         removed = true;
         account.close();
         searchesAside.close();
-    }
-
-    /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
-    public boolean hasRoomToWait(Value value, boolean next) {
-        return waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES;
     }
 
     /** Something has come from outside, which may set items moving through all the buffers. */

@@ -36,7 +36,7 @@ final class Admission {
         } else if (timeoutNanos == Session.CANCELLED && lane.timeouts.mayRefuseAtOnce(seq)) {
             lane.timeouts.refuseFirst(fingerprint);
             session.answer(seq, ledger.outcome(seq), false);
-        } else if (known == null && value != null && !lane.part.hasRoomToWait(value, seq == ledger.nextSeq())) {
+        } else if (known == null && value != null && !lane.port.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
         } else if (!hasRoom(lane, seq, value, timeoutNanos)) {
             session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for waiting requests");
@@ -55,7 +55,7 @@ final class Admission {
         }
         return lane.end.kind() == End.Kind.PUT
                 && largest <= Limits.VALUE_BYTES
-                && lane.part.waitingBytes + bytes <= Limits.WAITING_BYTES
+                && lane.port.waitingBytes + bytes <= Limits.WAITING_BYTES
                 && admitsAll(lane, firstSeq, values.size(), bytes + (long) Waiting.REQUEST_BYTES * values.size());
     }
 

@@ -63,7 +63,7 @@ public final class ClientLane extends Lane {
         this.ledger = ledger;
         // A redeploy may have left saved requests at a port that no longer needs them saved.
         boolean saves = port.savesRequests() || !ledger.savedRequests().isEmpty();
-        this.waiting = new Waiting(part, ledger.nextSeq(), saves);
+        this.waiting = new Waiting(port, ledger.nextSeq(), saves);
         this.timeouts = new Timeouts(this, part.context);
         this.kept = new KeptOutcomes(this);
         this.sweep = new Chore(part.context.sweeping::add, this::sweep);
@@ -242,7 +242,8 @@ public final class ClientLane extends Lane {
         if (seq >= position() && (port.recovering || seq < Math.min(inherited, cursor))) {
             onceReleased.add(() -> session.done(seq));
         } else if (seq >= position()) {
-            session.fail(Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
+            session.failAndDetach(
+                    Problem.CONFLICT, "done " + seq + " passes seq " + position() + ", which is not settled");
         } else {
             if (seq > ledger.done()) {
                 part.write(new Effect.Done(port.store.index(), id, seq));

@@ -5,6 +5,7 @@ import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -113,6 +114,11 @@ public final class ParkedSessions {
         @Override
         public void done(long seq) {
             call(0, session -> session.done(seq));
+        }
+
+        @Override
+        public void doneBefore(Operation asked, long seq) {
+            call(0, session -> session.doneBefore(asked, seq));
         }
 
         @Override

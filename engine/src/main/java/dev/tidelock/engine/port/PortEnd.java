@@ -17,6 +17,7 @@ import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +40,9 @@ public final class PortEnd extends OwnEnd {
 
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
+
+    /** Of waiting puts. Each port has its own limit, so blocked writers cannot use up the room of the partner they wait for. */
+    long waitingBytes;
 
     final Gaps gaps = new Gaps(this);
 
@@ -63,6 +67,11 @@ public final class PortEnd extends OwnEnd {
     /** Whether a step may have to choose between one of its requests and another client's. */
     boolean mayHaveRivals() {
         return lanes().size() > 1 || region.mayChooseAmong(kind());
+    }
+
+    /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
+    boolean hasRoomToWait(Value value, boolean next) {
+        return waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES;
     }
 
     boolean savesRequests() {

@@ -13,6 +13,7 @@ import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,13 @@ public final class PortSession implements Session {
                     .filter(session -> session.ticket == ticket)
                     .toList()
                     .forEach(session -> open.withdraw(session, request));
+        }
+    }
+
+    @Override
+    public void doneBefore(Operation operation, long seq) {
+        if (lane != null && lane.port.operation() == operation) {
+            done(seq);
         }
     }
 
@@ -315,6 +323,12 @@ public final class PortSession implements Session {
 
     void giveUp(long seq, String reason) {
         tellCounted(listener -> listener.unknown(seq, reason));
+    }
+
+    /** Ends the session for its client's mistake, which is no withdrawal: saved requests wait on. */
+    void failAndDetach(Problem problem, String message) {
+        detached |= lane != null && lane.port.savesRequests();
+        fail(problem, message);
     }
 
     public void fail(Problem problem, String message) {

@@ -27,6 +27,7 @@ public final class Waiting {
     private static final int SLOT_BYTES = 4;
     private static final int FREE_SLOTS = 64;
 
+    private final PortEnd port;
     private final LivePart part;
     private boolean saved;
     private Ring<Request> requests;
@@ -35,8 +36,9 @@ public final class Waiting {
     private int count;
     private int countedSlots;
 
-    Waiting(LivePart part, long firstSeq, boolean saved) {
-        this.part = part;
+    Waiting(PortEnd port, long firstSeq, boolean saved) {
+        this.port = port;
+        this.part = port.region.part;
         this.saved = saved;
         this.requests = new Ring<>(firstSeq);
         this.gap = firstSeq;
@@ -135,7 +137,7 @@ public final class Waiting {
                 requests.add(Request.put(requests.end(), value, session));
                 bytes += value.size();
             }
-            part.waitingBytes += bytes;
+            port.waitingBytes += bytes;
             part.account.countRequests(bytes + (long) REQUEST_BYTES * more);
         }
         count += more;
@@ -251,7 +253,7 @@ public final class Waiting {
         }
         Value value = request.value;
         request.clear();
-        part.waitingBytes -= value == null ? 0 : value.size();
+        port.waitingBytes -= value == null ? 0 : value.size();
         return REQUEST_BYTES + (value == null ? 0 : weight(value));
     }
 
@@ -268,7 +270,7 @@ public final class Waiting {
     }
 
     private void weigh(Value value, int sign) {
-        part.waitingBytes += (long) sign * value.size();
+        port.waitingBytes += (long) sign * value.size();
         part.account.countRequests(sign * weight(value));
     }
 

@@ -22,6 +22,7 @@ import dev.tidelock.server.relief.FeedSession;
 import dev.tidelock.server.relief.ReaderRelief;
 import dev.tidelock.server.relief.Relief;
 import dev.tidelock.server.security.AccessGrant;
+import dev.tidelock.server.security.GrantWatch;
 import dev.tidelock.server.tunnel.Tunnel;
 import io.grpc.ServerCall;
 import io.netty.util.concurrent.EventExecutor;
@@ -61,6 +62,9 @@ final class PortStream extends ServerCall.Listener<Request> {
     private boolean checkedIn;
     private boolean ending;
 
+    /** Whether its token has been revoked, which withdraws even saved requests. */
+    private boolean revoked;
+
     PortStream(
             ServerCall<Request, PortResponse> call,
             Ports ports,
@@ -92,6 +96,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         streamTransport.onSlowUpload().accept(() -> thread.execute(backpressure::sendHeartbeat));
         try {
             accessGrant = admission.get();
+            atEnd.add(GrantWatch.start(accessGrant, thread, this::fail));
             call.request(1);
         } catch (ApiException e) {
             fail(e);
@@ -253,6 +258,7 @@ final class PortStream extends ServerCall.Listener<Request> {
     }
 
     private void fail(Throwable cause) {
+        revoked |= accessGrant != null && accessGrant.isRevoked();
         send(ShardSession.lastResponse(cause));
     }
 
@@ -270,7 +276,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             metrics.redirected();
         }
         if (response.rest().hasRedirect() || response.rest().hasError()) {
-            endSession(false);
+            endSession(revoked);
         }
         onReady();
     }

@@ -14,11 +14,13 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.AccessGrant;
+import dev.tidelock.server.security.GrantWatch;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -191,7 +193,29 @@ final class PortRoutes {
 
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
-            return forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), asker);
+            CompletableFuture<Response> answer =
+                    forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), asker);
+            CompletableFuture<Response> granted = Cancellable.map(answer, this::ifStillGranted);
+            Runnable endWatch = GrantWatch.start(pass, asker.thread(), refusal -> {
+                // Ending the reply withdraws the request. Ending only its way to the leader lets a saved one wait on.
+                (pass.isRevoked() ? granted : answer).completeExceptionally(withheld(refusal));
+            });
+            var _ = granted.whenComplete((_, _) -> endWatch.run());
+            return granted;
+        }
+
+        private Response ifStillGranted(Response response) {
+            try {
+                var _ = pass.grants();
+                return response;
+            } catch (ApiException refusal) {
+                throw withheld(refusal);
+            }
+        }
+
+        /** A 401 would say that nothing has happened. What has is kept for a repeat with a good token. */
+        private static ApiException withheld(ApiException refusal) {
+            return Failure.UNAVAILABLE.because("while the request waited, " + refusal.getMessage());
         }
 
         private static Reply reply(Outcome outcome) {

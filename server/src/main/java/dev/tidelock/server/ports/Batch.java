@@ -10,6 +10,7 @@ import dev.tidelock.client.proto.Takes;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.JsonScanner;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Failure;
 import java.util.ArrayList;
@@ -148,7 +149,9 @@ public final class Batch {
     }
 
     void applyTo(Session session) {
-        if (request.getDone() > 0) {
+        if (request.getDone() > 0 && request.getPutsCount() + request.getTakesCount() > 0) {
+            session.doneBefore(request.getPutsCount() > 0 ? Operation.PUT : Operation.TAKE, request.getDone());
+        } else if (request.getDone() > 0) {
             session.done(request.getDone());
         }
         int next = 0;

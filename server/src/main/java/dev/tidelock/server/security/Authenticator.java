@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface Authenticator {
     /** For a server on loopback with no credentials. */
-    Authenticator OPEN = _ -> () -> Grants.ALL;
+    Authenticator OPEN = _ -> AccessGrant.OPEN;
 
     static Authenticator of(@Nullable ServerCredentials credentials) throws IOException {
         return credentials == null ? OPEN : new TokenAuthenticator(credentials);

@@ -19,12 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The token ids in a file, which is read again at most once a second, and only when it is needed. A file that
+ * The token ids in a file, which is read again at most four times a second, and only when it is needed. A file that
  * cannot be understood may have been meant to revoke any token, so then none is accepted.
  */
 final class RevokedTokens {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
-    private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     // Ids are found wherever they stand, so that no comment, byte-order mark or line end can hide one.
     private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\uFEFF?\\s*(#.*)?");
@@ -50,6 +50,11 @@ final class RevokedTokens {
             throw Failure.UNAVAILABLE.because("this server " + reading.fault());
         }
         return reading.ids().contains(id);
+    }
+
+    /** By the latest reading. */
+    boolean wasListed(String id) {
+        return last.ids().contains(id);
     }
 
     /** See {@link Authenticator#fault}. */

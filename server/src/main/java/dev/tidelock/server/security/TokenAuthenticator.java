@@ -47,9 +47,17 @@ final class TokenAuthenticator implements Authenticator {
         }
         Token token = verify(authorization.substring(SCHEME.length()).strip());
         requireCurrent(token);
-        return () -> {
-            requireCurrent(token);
-            return token.grants();
+        return new AccessGrant() {
+            @Override
+            public Grants grants() {
+                requireCurrent(token);
+                return token.grants();
+            }
+
+            @Override
+            public boolean isRevoked() {
+                return revoked.wasListed(token.id());
+            }
         };
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Session;
+import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +46,18 @@ class LimitsTest {
         out.session.done(1);
         out.session.take(limit + 1, Session.NO_TIMEOUT);
         assertThat(out.hears()).isEmpty();
+    }
+
+    @Test
+    void aDoneThatComesWithTheWrongOperationErasesNothing() {
+        Lockstep cluster = new Lockstep(PIPE, "");
+        Service out = cluster.open("out");
+        out.take();
+        cluster.open("in").put(Service.item(1));
+        assertThat(out.hears()).containsExactly("1 completed");
+        out.session.doneBefore(Operation.PUT, 1);
+        out.session.recall(1);
+        assertThat(out.hears()).containsExactly("1 completed");
     }
 
     @Test

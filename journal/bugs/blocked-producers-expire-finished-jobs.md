@@ -1,0 +1,11 @@
+# Blocked producers kept out the puts that they waited for
+
+**Found by** an independent model tester of 0.4.0. Three producers at a full `jobs` crowded out a worker's results, and hundreds of finished jobs ran again. In `waiting_writers_shut_out_partner.py`, 400 writers kept out their approver.
+
+**Cause.** All of a connector's ports shared one limit on waiting puts.
+
+**Fix.** Each port has that limit to itself. The shard's pool for requests still bounds their sum.
+
+**Still open.** That pool has no share for each port, so on a small heap blocked writers may still keep out a large put.
+
+**Test.** The fault script `blocked_producers_expire_finished_jobs.py`.
