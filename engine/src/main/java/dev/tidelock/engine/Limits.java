@@ -7,7 +7,7 @@ public final class Limits {
     /** How far a client's {@code seq} may run ahead of its {@code done}. */
     public static final int OPERATIONS_PER_CLIENT = 1 << 16;
 
-    /** Bytes of waiting puts in one connector on one shard. More are rejected. */
+    /** Bytes of waiting puts at one port. More are rejected. */
     public static final long WAITING_BYTES = 64L << 20;
 
     /** Bytes of one client's kept takes. Beyond it, the client's takes wait until it says {@code done}. */
