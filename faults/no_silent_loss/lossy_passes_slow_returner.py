@@ -10,6 +10,7 @@ a fault. With `--control` there is no change.
 import queue
 import socket
 import time
+from collections.abc import Callable
 
 from harness.cluster import Verdict, background, now, options, require, run
 from harness.port_stream import Stream, connect, takes
@@ -19,6 +20,11 @@ PORTS = [f"out{number}" for number in range(100)]
 BODY = f"(in, {', '.join(PORTS)}) {{ {' '.join(f'lossy(in, {port})' for port in PORTS)} }}"
 
 
+def pump(source: socket.socket, send: Callable[[bytes], None]) -> None:
+    while data := source.recv(65536):
+        send(data)
+
+
 def far(address: str) -> str:
     """Another address of that server, for one connection, whose answers come 0.4 s late."""
     listener, (host, port) = socket.create_server(("127.0.0.1", 0)), address.split(":")
@@ -26,8 +32,8 @@ def far(address: str) -> str:
 
     def serve() -> None:
         client, server = listener.accept()[0], socket.create_connection((host, int(port)))
-        background(lambda: [server.sendall(data) for data in iter(lambda: client.recv(65536), b"")])
-        background(lambda: [late.put((now() + 0.4, data)) for data in iter(lambda: server.recv(65536), b"")])
+        background(lambda: pump(client, server.sendall))
+        background(lambda: pump(server, lambda data: late.put((now() + 0.4, data))))
         for due, data in iter(late.get, None):
             time.sleep(max(0, due - now()))
             client.sendall(data)

@@ -7,6 +7,7 @@ import json
 import ssl
 import time
 from http.client import HTTPException, HTTPSConnection
+from typing import Any
 
 from harness.cluster import Result, Verdict, background, finish, options, require, run, spawn, until
 from harness.servers_by_hand import ByHand
@@ -24,7 +25,7 @@ def case() -> Verdict:
             "TIDELOCK_TOKEN": (folder / "admin.token").read_text().strip(),
         }
 
-        def cli(*words: object, **how: object) -> Result:
+        def cli(*words: object, **how: Any) -> Result:
             return finish(spawn(*words, env=env, **how))
 
         require(until(lambda: cli("deploy", "examples/queue.treo").code == 0, 60), "the server did not start")
