@@ -74,5 +74,8 @@ public interface ShardState {
 
         /** The files without which it is not whole. */
         Set<Chunk> chunks();
+
+        /** Roughly what it keeps in the heap, once the state has moved on. */
+        long heapBytes();
     }
 }

@@ -38,7 +38,7 @@ public interface Chunks {
      */
     void save(HashCode hash, long roughBytes, Supplier<byte[]> content);
 
-    /** Writes or replaces a file, and returns its name. It waits for the disk. */
+    /** Writes or replaces a file, and returns its name. It waits for the disk. If the write fails the copy restarts. */
     HashCode put(byte[] content) throws IOException;
 
     /** Waits for the disk. The last piece gives the file its name, or fails if the pieces do not match that. */

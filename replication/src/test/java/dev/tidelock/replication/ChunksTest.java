@@ -3,6 +3,7 @@ package dev.tidelock.replication;
 import static dev.tidelock.net.Await.eventually;
 import static dev.tidelock.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
 import com.google.common.reflect.Reflection;
@@ -74,6 +75,20 @@ class ChunksTest {
         cluster.assertAllAgree();
         disk(follower).evictPages();
         cluster.server(follower).ledger().readAllChunks();
+    }
+
+    @Test
+    void aLeaderThatCannotWriteAChunkGivesUpTheLead() throws IOException {
+        cluster.start("a", "b", "c");
+        cluster.commit(1);
+        String leader = cluster.leader().id();
+        Ledger ledger = cluster.server(leader).ledger();
+        long term = ledger.leadingTerm();
+        ledger.files().sync();
+        disk(leader)
+                .inject(call -> call.operation() == Operation.SYNC && isChunk(call.path()) ? Fault.ERROR : Fault.NONE);
+        assertThatThrownBy(() -> ledger.files().put(new byte[1])).isInstanceOf(IOException.class);
+        eventually(() -> assertThat(ledger.leadingTerm()).isNotEqualTo(term));
     }
 
     @Test

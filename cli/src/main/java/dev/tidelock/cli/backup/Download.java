@@ -1,6 +1,7 @@
 package dev.tidelock.cli.backup;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.cli.Failure;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,8 +124,11 @@ public final class Download {
                 bytes += present.length;
             }
         }
-        Map<String, String> contents =
-                lacking.isEmpty() ? Map.of() : read.apply(lacking.elementSet()).contents();
+        Map<String, String> contents = new HashMap<>();
+        // A server of release 0.4 puts any number in a batch.
+        for (List<String> some : Iterables.partition(lacking.elementSet(), Backup.MOST_WANTED)) {
+            contents.putAll(read.apply(Set.copyOf(some)).contents());
+        }
         for (String name : lacking.elementSet()) {
             byte[] content = Base64.getDecoder().decode(contents.getOrDefault(name, ""));
             folder.add(name, content);

@@ -18,6 +18,9 @@ public record Backup() {
     /** Those are fetched and stored in pieces of this size. The last is shorter, and may be empty. */
     public static final int BACKLOG_PIECE_BYTES = Chunks.PIECE_BYTES;
 
+    /** So many names fit one {@link Read}. */
+    public static final int MOST_WANTED = 512;
+
     /** The name of a chunk with this content. */
     public static String nameOf(byte[] chunk) {
         return Hashing.sha256().hashBytes(chunk).toString();

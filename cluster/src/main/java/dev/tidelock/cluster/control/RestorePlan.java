@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,9 +28,6 @@ import java.util.stream.Collectors;
  * need it elsewhere. So a small cluster leads several shards on each server, and the balancer fills the rest of a large one.
  */
 final class RestorePlan {
-    /** A leader has two stores, which share their values. */
-    private static final double LEADER_OVERHEAD = 1.5;
-
     private final Restore request;
     private final BackupCatalog backup;
     private final LiveServers liveServers;
@@ -161,7 +159,7 @@ final class RestorePlan {
         }
     }
 
-    /** Values that do not fit are kept on disk, so only what surrounds them counts. */
+    /** The limits are those of a running server. Values that do not fit are kept on disk, so only what surrounds them counts. */
     private void requireRoom(Catalog placed, long heapBytes) {
         Edit filled = new Edit(placed);
         backup.catalog().deployments().stream().forEach(filled::replace);
@@ -175,10 +173,13 @@ final class RestorePlan {
                                     .contains(server.id()))
                     .mapToLong(source -> Math.max(0, source.capture().heapBytes() - source.bytes()))
                     .sum();
-            Footprint.requireRoom(
-                    "the backup needs more servers or larger heaps: on server " + server.id() + " it would take",
-                    footprint.on(server.id()) + (long) (LEADER_OVERHEAD * itemBytes),
-                    heapBytes);
+            String tooLarge = "the backup needs more servers or larger heaps: on server " + server.id();
+            Footprint.requireRoom(tooLarge + " it would take", footprint.on(server.id()), heapBytes);
+            long queueBytes = MemoryPlan.queueBytes(footprint.on(server.id()), heapBytes);
+            if (itemBytes > queueBytes) {
+                throw refuse("%s its items would take about %d MiB of memory, and the limit for queues is %d MiB"
+                        .formatted(tooLarge, Math.ceilDiv(itemBytes, 1 << 20), queueBytes >> 20));
+            }
         }
     }
 

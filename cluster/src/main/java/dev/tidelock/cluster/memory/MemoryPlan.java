@@ -137,6 +137,11 @@ public final class MemoryPlan {
                 Math.clamp(bytes / 10 / HEAD_BYTES, 1, 4));
     }
 
+    /** What the queues of all a server's copies may take. */
+    public static long queueBytes(long besideDefinitionBytes, long heapBytes) {
+        return shareBytes(Use.QUEUES, besideDefinitionBytes, heapBytes);
+    }
+
     /** How many evaluations over large items may run at once. Each may take an eighth of the heap that it stands for. */
     public int largeEvaluations() {
         return Math.clamp(heapBytes / 8 / LARGEST_EVALUATION_BYTES, 1, 64);

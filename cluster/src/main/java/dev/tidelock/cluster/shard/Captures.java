@@ -11,6 +11,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -28,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class Captures {
     /** A hold has ended by itself long before. */
     private static final Duration HOLDS_KEPT = Duration.ofMinutes(1);
+
+    /** A quarter of what the {@link MemoryPlan} leaves unplanned. */
+    private static final long ROOM_BYTES = MemoryPlan.OF_PROCESS.heapBytes() / 32;
+
+    // Roughly what a capture takes beside its state: for its buffers, and for each chunk that it pins.
+    private static final long STREAM_BYTES = 256 << 10;
+    private static final long NAME_BYTES = 200;
 
     /** Who leads a shard. */
     public record Leader(int shard, String server) {}
@@ -58,6 +66,7 @@ public final class Captures {
             .<String, Group.Hold>build()
             .asMap();
     private final Map<String, ChunkStream> streams = new ConcurrentHashMap<>();
+    private final CaptureRoom room = new CaptureRoom(ROOM_BYTES, System::nanoTime);
 
     public Captures(String self, Copies copies, Calls calls) {
         this.self = self;
@@ -77,12 +86,14 @@ public final class Captures {
                         ClusterException.Kind.NOT_FOUND,
                         "server " + self + " no longer has its capture of " + Shard.label(request.shard()));
             }
+            room.noteRead(request.id());
             return stream.read(request.batch(), request.wanted());
         });
     }
 
     private boolean hold(Order order) {
         Group group = led(order.shard()).group();
+        room.makeRoom(order.id());
         holds.put(
                 key(order.id(), order.shard()),
                 Waiting.result(group.holdCommits(Duration.ofMillis(order.limitMillis()))));
@@ -95,11 +106,29 @@ public final class Captures {
         if (hold == null) {
             throw Waiting.unavailable("server " + self + " no longer holds " + Shard.label(order.shard()));
         }
-        StateMachine.Snapshot state = Waiting.result(hold.release());
+        var stream = new ChunkStream();
+        CaptureRoom.Place place = null;
+        try {
+            place = room.enter(order.id(), () -> stream.abandon("a later backup needed its memory"));
+            return capture(order, Waiting.result(hold.release()), stream, place);
+        } catch (RuntimeException e) {
+            hold.cancel();
+            stream.abandon("the backup was given up");
+            if (place != null) {
+                place.leave();
+            }
+            throw e;
+        }
+    }
+
+    private Released capture(Order order, StateMachine.Snapshot state, ChunkStream stream, CaptureRoom.Place place) {
+        String key = key(order.id(), order.shard());
         Copy copy = led(order.shard());
         List<HashCode> backlog = List.copyOf(state.chunks());
+        place.weigh(STREAM_BYTES
+                + NAME_BYTES * backlog.size()
+                + (state instanceof ShardMachine.Captured data ? data.state().heapBytes() : 0));
         Runnable unpin = backlog.isEmpty() ? () -> {} : copy.chunks().pin(backlog);
-        var stream = new ChunkStream();
         streams.put(key, stream);
         var _ = calls.background(() -> {
             try {
@@ -108,6 +137,7 @@ public final class Captures {
                         Lists.transform(backlog, HashCode::toString));
             } finally {
                 unpin.run();
+                place.leave();
                 // The last read may be repeated, which needs the stream and not the state.
                 CompletableFuture.delayedExecutor(ChunkStream.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                         .execute(() -> streams.remove(key));

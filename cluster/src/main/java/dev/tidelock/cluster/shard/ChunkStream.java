@@ -162,7 +162,7 @@ final class ChunkStream {
                 gathered.add(new Chunk(Backup.nameOf(content), UnsafeByteOperations.unsafeWrap(content)));
                 gatheredBytes += content.length;
             }
-            if (gatheredBytes >= BATCH_BYTES) {
+            if (gatheredBytes >= BATCH_BYTES || gathered.size() >= Backup.MOST_WANTED) {
                 offerBatch();
             }
         }

@@ -150,6 +150,11 @@ public final class CommittedState implements ShardState {
             public Set<Chunk> chunks() {
                 return copy.chunks();
             }
+
+            @Override
+            public long heapBytes() {
+                return copy.parts().stream().mapToLong(Weight::ofEnded).sum();
+            }
         };
     }
 

@@ -117,7 +117,7 @@ final class Run implements Host {
     }
 
     /** From here on, the run neither votes nor acknowledges. */
-    private void fail(Exception cause) {
+    void fail(Exception cause) {
         if (!over) {
             over = true;
             setting.loop.execute(() -> {

@@ -83,7 +83,12 @@ final class RunChunks implements Chunks {
 
     @Override
     public HashCode put(byte[] content) throws IOException {
-        return store.put(content);
+        try {
+            return store.put(content);
+        } catch (IOException e) {
+            run.fail(e);
+            throw e;
+        }
     }
 
     @Override

@@ -117,7 +117,8 @@ public final class AdminApi implements AutoCloseable {
     public static int requestBytes(String method) {
         return switch (method) {
             case "deploy" -> REQUEST_BYTES;
-            case "restore-load" -> SMALL_REQUEST_BYTES + Restore.PIECE_BYTES / 3 * 4;
+            // The first two list every shard of the backup.
+            case "restore-begin", "restore-finish", "restore-load" -> SMALL_REQUEST_BYTES + Restore.PIECE_BYTES / 3 * 4;
             case "restore-store" -> SMALL_REQUEST_BYTES + Backup.BACKLOG_PIECE_BYTES / 3 * 4;
             default -> SMALL_REQUEST_BYTES;
         };
