@@ -18,6 +18,14 @@ public interface Session {
     void identify(long ticket);
 
     /**
+     * Says when the requests that follow came from their client, on the clock of {@link Engine#turn}. A forwarder's copy then stays
+     * behind a later repeat, whichever reaches this leader first.
+     *
+     * @param again whether they may have reached a leader before
+     */
+    default void sentAt(long nanos, boolean again) {}
+
+    /**
      * The client has closed the connection that had this session's ticket, so the operation no longer waits for anyone
      * who asked under that ticket. There is no answer, but whatever the caller hears next waits for the withdrawal.
      */

@@ -188,7 +188,7 @@ public final class ClientLane extends Lane {
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
         timeouts.beforeAsking(seq);
         if (durable != null) {
-            durable.beforeAsking(seq);
+            durable.beforeAsking(session, seq);
         }
         waiting.add(session, seq, value);
         if (timeoutNanos == Session.CANCELLED) {

@@ -65,10 +65,10 @@ final class DurableWaiting {
     }
 
     /** A repeat takes the place of those who asked before and are gone, and so do its timeout and ticket. */
-    void beforeAsking(long seq) {
+    void beforeAsking(PortSession asker, long seq) {
         Request request = lane.waiting.get(seq);
         if (request != null && request.sessions().stream().anyMatch(PortSession::isDetached)) {
-            lane.waiting.own(seq).removeIf(PortSession::isDetached);
+            lane.waiting.own(seq).removeIf(other -> other.isDetached() && !asker.precedes(other));
         }
     }
 

@@ -97,6 +97,11 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void sentAt(long nanos, boolean again) {
+            call(0, session -> session.sentAt(nanos, again));
+        }
+
+        @Override
         public void withdraw(long seq) {
             call(0, session -> session.withdraw(seq));
         }

@@ -46,6 +46,9 @@ public final class PortEnd extends OwnEnd {
 
     final Gaps gaps = new Gaps(this);
 
+    /** When this leader took the port up. */
+    final long beganNanos = region.context.nowNanos;
+
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
 

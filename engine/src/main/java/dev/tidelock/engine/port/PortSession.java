@@ -29,6 +29,8 @@ public final class PortSession implements Session {
     /** Longer timeouts are cut to this, which keeps deadlines clear of overflow. */
     private static final long LONGEST_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
 
+    private static final long UNDATED = Long.MIN_VALUE;
+
     /** This session and no other, which is who waits for nearly every request. */
     final List<PortSession> alone = List.of(this);
 
@@ -53,6 +55,12 @@ public final class PortSession implements Session {
     private @Nullable Repeats repeats;
 
     private long ticket;
+
+    /** When its latest request came from the client, or else was restored. */
+    private long sentNanos = UNDATED;
+
+    private boolean sentAgain;
+    private boolean restored;
     private boolean pinned;
     private boolean announced;
     private boolean checkedIn;
@@ -71,6 +79,8 @@ public final class PortSession implements Session {
         PortSession session = new PortSession(context, null);
         session.ticket = ticket;
         session.detached = true;
+        session.restored = true;
+        session.sentNanos = context.nowNanos;
         return session;
     }
 
@@ -110,6 +120,12 @@ public final class PortSession implements Session {
     @Override
     public void identify(long asker) {
         ticket = asker;
+    }
+
+    @Override
+    public void sentAt(long nanos, boolean again) {
+        sentNanos = nanos;
+        sentAgain = again;
     }
 
     @Override
@@ -247,6 +263,22 @@ public final class PortSession implements Session {
 
     boolean isDetached() {
         return detached;
+    }
+
+    boolean isRestored() {
+        return restored;
+    }
+
+    /** Whether this is a forwarder's copy, and the other session asked after its client did. A stream's request is the latest as it arrives. */
+    boolean precedes(PortSession other) {
+        return ticket != other.ticket
+                && (other.restored
+                        ? sentAgain && wasForwardedBefore(context.savedBy(other.sentNanos))
+                        : wasForwardedBefore(other.sentNanos));
+    }
+
+    boolean wasForwardedBefore(long nanos) {
+        return hasTicket() && sentNanos != UNDATED && sentNanos < nanos;
     }
 
     boolean hasTicket() {

@@ -40,7 +40,7 @@ final class Request {
     /** Those of its sessions that have asked only for a refusal. */
     private List<PortSession> cancellers = List.of();
 
-    /** In the order in which they asked. */
+    /** In the order in which the client asked on them. */
     private List<PortSession> sessions = List.of();
 
     private List<Timeout> timeouts = List.of();
@@ -79,18 +79,24 @@ final class Request {
         return sessions;
     }
 
-    /** The session becomes the last to have asked, and the time starts afresh. */
+    /** If the session is the last to have asked, the time starts afresh. */
     void add(PortSession session) {
-        expired = false;
-        shelved = false;
         if (sessions.contains(session)) {
             removeIf(session::equals);
+        }
+        int place = 0;
+        while (place < sessions.size() && !session.precedes(sessions.get(place))) {
+            place++;
+        }
+        if (place == sessions.size()) {
+            expired = false;
+            shelved = false;
         }
         if (sessions.isEmpty()) {
             sessions = session.alone;
         } else {
             sessions = new ArrayList<>(sessions);
-            sessions.add(session);
+            sessions.add(place, session);
         }
     }
 

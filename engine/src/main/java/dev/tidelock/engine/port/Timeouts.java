@@ -27,6 +27,9 @@ final class Timeouts {
     /** How often a lane that lacks memory looks for it again. */
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** By then, every forwarder that can reach a new leader has sent its requests there. */
+    private static final long FOLLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Restored takes that share their request and their timer. */
     private record Run(long timeoutNanos, Timers.Timer timer) {}
 
@@ -66,12 +69,23 @@ final class Timeouts {
 
     /** Only the last asker's timeout refuses a request. An earlier asker hears of that only if it follows soon. */
     private void timeOut(PortSession session, Request request) {
-        if (request.sessions().isEmpty() || request.sessions().getLast() == session) {
-            expire(session, request, Request.Expiry.WAITED);
-        } else {
+        if (!request.sessions().isEmpty() && request.sessions().getLast() != session) {
             Runnable leave = () -> giveUp(session, request, "it has been repeated, and waits on there");
             request.keep(session, 0, context.timers.afterGrace(leave));
+        } else if (mayHaveBeenRepeated(session, request)) {
+            giveUp(session, request, "its timeout passed as its port began to serve again");
+        } else {
+            expire(session, request, Request.Expiry.WAITED);
         }
+    }
+
+    /** Whether the session may only seem to be the last: the log may lack the latest repeat, or that may be on its way here. */
+    private boolean mayHaveBeenRepeated(PortSession session, Request request) {
+        return session.isRestored()
+                ? request.sessions().size() > 1
+                : !lane.port.savesRequests()
+                        && session.wasForwardedBefore(lane.port.beganNanos)
+                        && context.nowNanos - lane.port.beganNanos < FOLLOW_NANOS;
     }
 
     /** Starts one timer for all the takes that a restored session asks for. */
@@ -317,7 +331,7 @@ final class Timeouts {
         for (long seq = firstSeq; seq <= lastSeq; seq++) {
             Request request = lane.waiting.get(seq);
             if (request != null && request.sessions().contains(asker)) {
-                expire(asker, lane.waiting.own(seq), Request.Expiry.WAITED);
+                timeOut(asker, lane.waiting.own(seq));
                 if (seq < lane.waiting.gap() && !lane.part.account.hasRoomToWait(false)) {
                     long next = seq + 1;
                     Timers.Timer timer = context.timers.after(RETRY_NANOS, () -> expireRun(asker, next, lastSeq));

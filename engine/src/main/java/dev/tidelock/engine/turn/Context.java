@@ -50,6 +50,8 @@ public final class Context {
     /** Far enough back that whatever has waited since before this term still has a positive ticket. */
     private final long ticketOriginNanos;
 
+    private final long electedNanos;
+
     private final int shard;
     private final long term;
     private List<Runnable> afterCommit = new ArrayList<>();
@@ -84,6 +86,7 @@ public final class Context {
         this.firing = new Firing(() -> host, journal);
 
         this.nowNanos = nowNanos;
+        this.electedNanos = nowNanos;
         this.ticketOriginNanos = nowNanos - Long.MAX_VALUE / 2;
     }
 
@@ -107,6 +110,11 @@ public final class Context {
     public long ticket() {
         tickets = Math.max(tickets + 1, nowNanos - ticketOriginNanos);
         return tickets;
+    }
+
+    /** The latest time at which anything can have been saved that was found in the log at this one. */
+    public long savedBy(long foundNanos) {
+        return foundNanos == electedNanos ? vacantSinceNanos.orElse(foundNanos) : foundNanos;
     }
 
     /** Whether no later leader can draw a step id that this one has. */

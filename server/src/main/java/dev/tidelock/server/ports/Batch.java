@@ -120,6 +120,14 @@ public final class Batch {
         return request.getTakesCount() > 0 ? request.getTakes(0).getFirstSeq() : 0;
     }
 
+    /** How long ago the first operation was first sent. */
+    long waitedNanos() {
+        if (request.getPutsCount() > 0) {
+            return nanos(request.getPuts(0).getWaitedMs());
+        }
+        return request.getTakesCount() > 0 ? nanos(request.getTakes(0).getWaitedMs()) : 0;
+    }
+
     /** How many puts and takes it has. */
     int operations() {
         int takes = 0;

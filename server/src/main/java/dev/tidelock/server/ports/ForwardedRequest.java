@@ -131,7 +131,8 @@ final class ForwardedRequest {
         CompletableFuture<Delivery> sent = forwarder.ask(
                 leader,
                 route,
-                leaderRequest.withTimes(remaining, timeout.toNanos() - remaining),
+                leaderRequest.withTimes(
+                        remaining, System.nanoTime() - (deadlineNanos - timeout.toNanos()), mayHaveHappened),
                 roomBytes,
                 Duration.ofNanos(remaining + GRACE_NANOS),
                 thread);

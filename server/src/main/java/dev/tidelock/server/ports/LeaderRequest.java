@@ -3,6 +3,7 @@ package dev.tidelock.server.ports;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
@@ -17,12 +18,16 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param ticket stands for the client's connection, through every try and at every leader
  * @param withdraws whether it takes back the operations that {@code batch} recalls
+ * @param again whether an earlier try may have reached a leader
  */
-record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdraws) {
+record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdraws, boolean again) {
     private static final int HEADER_BYTES = Long.BYTES + 1;
 
+    // Fields that only servers add to a request. Release 0.4.0 skips them.
+    private static final int AGAIN_FIELD = 1000;
+
     static LeaderRequest of(PortClient client, Batch batch) {
-        return new LeaderRequest(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false);
+        return new LeaderRequest(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false, false);
     }
 
     /** The server that took the request has checked its token, and servers trust each other. */
@@ -30,7 +35,12 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
         ByteBuffer header = bytes.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
         Request request = parse(Request.parser(), bytes.substring(HEADER_BYTES));
         PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
-        return new LeaderRequest(client, new Batch(request, client), header.getLong(), header.get() != 0);
+        return new LeaderRequest(
+                client,
+                new Batch(request, client),
+                header.getLong(),
+                header.get() != 0,
+                request.getUnknownFields().hasField(AGAIN_FIELD));
     }
 
     /** Reads no more than the header. */
@@ -48,16 +58,23 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
 
     ByteString toBytes() {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putLong(ticket).put((byte) (withdraws ? 1 : 0));
-        return ByteString.copyFrom(header.flip()).concat(batch.request().toByteString());
+        var added = UnknownFieldSet.newBuilder();
+        if (again) {
+            added.mergeVarintField(AGAIN_FIELD, 1);
+        }
+        return ByteString.copyFrom(header.flip())
+                .concat(batch.request().toByteString())
+                .concat(added.build().toByteString());
     }
 
-    LeaderRequest withTimes(long timeoutNanos, long waitedNanos) {
-        return new LeaderRequest(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws);
+    LeaderRequest withTimes(long timeoutNanos, long waitedNanos, boolean triedBefore) {
+        return new LeaderRequest(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws, triedBefore);
     }
 
     LeaderRequest following(long generation) {
         Open open = client.open().toBuilder().setFollows(generation).build();
-        return new LeaderRequest(PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, withdraws);
+        return new LeaderRequest(
+                PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, withdraws, again);
     }
 
     Opening.Kind kind() {
@@ -78,7 +95,7 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
                 .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(batch.operations()))
                 .build();
         PortClient anyGeneration = PortClient.admit(request.getOpen(), client.grants());
-        return new LeaderRequest(anyGeneration, new Batch(request, anyGeneration), ticket, true);
+        return new LeaderRequest(anyGeneration, new Batch(request, anyGeneration), ticket, true, false);
     }
 
     void applyTo(Session session) {

@@ -12,6 +12,7 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -143,7 +144,7 @@ public final class ShardSession {
     public void submit(Batch batch) {
         boolean ping = batch.request().getPing();
         if (!ping || !batch.isEmpty() || doneSincePing || route.isClosed()) {
-            submit(batch, batch::applyTo);
+            submit(batch, 0, false, batch::applyTo);
         }
         doneSincePing = !ping && (doneSincePing || batch.request().getDone() > 0);
     }
@@ -158,14 +159,22 @@ public final class ShardSession {
     }
 
     void submit(LeaderRequest leaderRequest) {
-        submit(leaderRequest.batch(), leaderRequest::applyTo);
+        submit(
+                leaderRequest.batch(),
+                leaderRequest.batch().waitedNanos(),
+                leaderRequest.again(),
+                leaderRequest::applyTo);
     }
 
-    private void submit(Batch batch, Consumer<Session> work) {
+    private void submit(Batch batch, long forwardedNanos, boolean again, Consumer<Session> work) {
         long arrivedNanos = System.nanoTime();
+        long sentNanos = Ticker.systemTicker().nanoTime() - forwardedNanos;
         leadership.submit(port, batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);
+                if (batch.firstSeq() > 0) {
+                    session.sentAt(sentNanos, again);
+                }
                 work.accept(session);
                 // A client that only pings has no more repeats, and would wait in vain for its `done` to be saved.
                 if (route.isClosed()

@@ -120,6 +120,14 @@ class DurableWaitingTest {
     }
 
     @Test
+    void aDoneThatGoesTooFarWithdrawsNothing() {
+        Service reader = takeOne(NO_TIMEOUT);
+        reader.session.done(1);
+        assertThat(reader.hears()).containsExactly("CONFLICT");
+        assertThat(takeWaits()).isTrue();
+    }
+
+    @Test
     void closingWithdrawsForGood() {
         strike(Mishap.FAILOVER, "out", takeOne(NO_TIMEOUT));
         takeOne(NO_TIMEOUT).session.close();
@@ -275,6 +283,71 @@ class DurableWaitingTest {
         cluster.run(10);
         late.session.put(1, large, NO_TIMEOUT);
         assertThat(late.hears()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOlderCopyThatFollowsTheLeaderNeitherRefusesNorWithdrawsTheRepeat(boolean repeatFollows) {
+        forward(8, 0, 60 * SECOND);
+        cluster.run(10);
+        cluster.elect(0);
+        if (repeatFollows) {
+            forward(8, 2 * SECOND, 58 * SECOND);
+        }
+        Service older = forward(7, 3 * SECOND, 5 * SECOND);
+        forward(6, 4 * SECOND, 5 * SECOND).session.withdraw(1);
+        cluster.run(6000);
+        assertThat(older.hears()).containsExactly("1 unknown");
+
+        cluster.elect(0);
+        cluster.run(20_000);
+        assertThat(takeWaits()).isTrue();
+    }
+
+    @Test
+    void aRepeatStillShortensTheTimeoutOfACopyThatFollowsIt() {
+        Service repeat = forward(8, 2 * SECOND, 2 * SECOND);
+        forward(7, 3 * SECOND, 60 * SECOND);
+        cluster.run(2100);
+        assertThat(repeat.hears()).containsExactly("1 refused");
+    }
+
+    @Test
+    void aSavedTimeoutDoesNotRefuseARepeatThatTheLastLeaderFailedToSave() {
+        forward(7, 0, 2 * SECOND);
+        cluster.run(10);
+        cluster.elect(0);
+        forward(8, Clock.MILLISECOND, 60 * SECOND);
+        cluster.run(5000);
+        assertThat(takeWaits()).isTrue();
+    }
+
+    @Test
+    void aRepeatFromAfterTheLastLeadersEndReplacesTheSavedRequest() {
+        forward(7, 0, 60 * SECOND);
+        cluster.run(3000);
+        cluster.elect(0);
+        cluster.host(0).engine.noteVacancy(cluster.host(0).nowNanos() - 2 * SECOND);
+        forward(8, SECOND, 60 * SECOND).session.withdraw(1);
+        assertThat(takeWaits()).isFalse();
+    }
+
+    @Test
+    void atAPlainPortACopyThatEndsWithTheOutageLeavesItsSeqToTheRepeat() {
+        cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
+        cluster.elect(0);
+        Service older = forward(7, 3 * SECOND, 0);
+        cluster.run(50);
+        assertThat(older.hears()).containsExactly("1 unknown");
+    }
+
+    /** A try of a forwarder that has had the take for so long. */
+    private Service forward(long ticket, long waitedNanos, long timeoutNanos) {
+        Service forwarder = cluster.open("out", "reader");
+        forwarder.session.identify(ticket);
+        forwarder.session.sentAt(cluster.host(0).nowNanos() - waitedNanos, waitedNanos > 0);
+        forwarder.session.take(1, timeoutNanos);
+        return forwarder;
     }
 
     private Service takeOne(long timeoutNanos) {

@@ -61,6 +61,17 @@ class LimitsTest {
     }
 
     @Test
+    void blockedWritersLeaveRoomForThePutThatTheyWaitFor() {
+        Lockstep cluster = new Lockstep("(in, approval) { syncdrain(in, approval) }", "");
+        for (long writer = 0; writer < 2L * Limits.WAITING_BYTES / MEBIBYTE; writer++) {
+            cluster.open("in", "writer" + writer).put(LARGE);
+        }
+        Service approver = cluster.open("approval");
+        approver.put(LARGE);
+        assertThat(approver.hears()).containsExactly("1 completed");
+    }
+
+    @Test
     void waitingBytesLeaveRoomForAnotherClientsFirstPut() {
         Lockstep cluster = new Lockstep(PIPE, "");
         Service in = cluster.open("in");

@@ -123,7 +123,7 @@ final class Lockstep {
             }
         }
 
-        private long nowNanos() {
+        long nowNanos() {
             return originNanos + millis * (Clock.MILLISECOND + driftPerMillion);
         }
 
