@@ -76,7 +76,7 @@ If an expression reads several items, only the one at fault is blamed, also when
 | Has two operands that only do not suit each other, such as `1 + "1"` | The one that would also have spoilt the expression's last success, if its server remembers one. |
 
 Where that does not tell, a put is refused. Without a put, a buffer's item goes before a cell's, and the older before the younger. A cell
-that is computed from itself, such as a running total, is blamed only if the expression reads no other item.
+that is computed from itself, such as a running total, is never blamed: with no other item, the flow is impossible.
 
 ## Sending letters back
 

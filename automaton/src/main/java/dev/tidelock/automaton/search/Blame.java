@@ -49,11 +49,23 @@ final class Blame {
         }
     }
 
-    Colouring.Failure assign(Evaluation failed) {
-        var fault = new Step.Fault(failed.failure().expression, failed.failure().description());
+    /** Whether an item went into the evaluation, and not only constants and atoms' own state. */
+    boolean hasSuspect(Evaluation failed) {
+        return failed.origin() != Circuit.NONE
+                && (!circuit.isOwnState(failed.origin()) || !itemsRead(failed).isEmpty());
+    }
+
+    private BitSet itemsRead(Evaluation failed) {
         Provenance all = new Provenance(flow);
         failed.terms().forEach(term -> all.trace(failed.atom(), term, List.of()));
-        BitSet suspects = items(all);
+        return items(all);
+    }
+
+    /** The evaluation must {@linkplain #hasSuspect have a suspect}. */
+    Colouring.Failure assign(Evaluation failed) {
+        var fault = new Step.Fault(failed.failure().expression, failed.failure().description());
+        BitSet suspects = itemsRead(failed);
+        int fallback = circuit.isOwnState(failed.origin()) ? first(suspects.stream()) : failed.origin();
         BitSet unproven = suspects;
         if (suspects.cardinality() > 1) {
             Diagnosis.Finding finding = Diagnosis.of(failed, flow.effort);
@@ -61,7 +73,7 @@ final class Blame {
             unproven = items(failed, finding, argument -> !proven.get(argument));
             suspects = finding.missedLookUp() || unproven.isEmpty() ? items(failed, finding, _ -> true) : unproven;
         }
-        int blamed = suspects.isEmpty() ? failed.origin() : first(suspects.stream());
+        int blamed = suspects.isEmpty() ? fallback : first(suspects.stream());
         int[] others = unproven.stream()
                 .filter(end -> end != blamed && !isPut(end) && !stays(end))
                 .toArray();

@@ -6,6 +6,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ public final class Circuit {
     private final List<Cut> openCuts;
     private final List<String> nodeNames;
     private final @Nullable Object[] behaviour;
+    private final BitSet ownState = new BitSet(0);
 
     public Circuit(List<Fragment> fragments) {
         this(new Wiring(fragments, false));
@@ -65,6 +67,11 @@ public final class Circuit {
             Wiring.Atom source = wiring.atoms.get(atom);
             kind[atom] = source.kind();
             behaviour[atom] = source.behaviour();
+            if (source.behaviour() instanceof RuleTable rules) {
+                for (int cell = 0; cell < rules.cells.length; cell++) {
+                    ownState.set(rules.cells[cell], !rules.holdsItems(cell));
+                }
+            }
             firstOutput[atom] = firstWire[atom] + source.inputs().length;
             firstWire[atom + 1] = firstOutput[atom] + source.outputs().length;
             for (int wire = firstWire[atom]; wire < firstWire[atom + 1]; wire++) {
@@ -125,6 +132,11 @@ public final class Circuit {
             case RULES -> rules(atom).originates;
             default -> false;
         };
+    }
+
+    /** Whether the terminal is a cell that does not just {@linkplain RuleTable#holdsItems hold items}. */
+    boolean isOwnState(int terminal) {
+        return ownState.get(terminal);
     }
 
     int[] deadLetterEnds() {

@@ -224,6 +224,9 @@ final class Explainer implements View {
         if (search.gaveUp()) {
             return "the search for a step ran past its limit";
         }
+        if (search.flow.blamelessError != null) {
+            return "no item is at fault, but " + search.flow.blamelessError;
+        }
         List<String> cells = new ArrayList<>();
         boolean items = false;
         IntSet reads = search.colouring.reads;

@@ -52,6 +52,10 @@ final class Flow {
     /** The node at which the last conflict arose. */
     int conflictNode = Circuit.NONE;
 
+    /** The error of the last expression that failed with no item to blame. */
+    @Nullable
+    String blamelessError;
+
     /** For each terminal, one that it is known to need. So the sources of a barrier do not each walk all of it. */
     private final int[] required;
 
@@ -102,6 +106,7 @@ final class Flow {
     void reset() {
         colouring.reset();
         base = null;
+        blamelessError = null;
         forcedLossy = Circuit.NONE;
         droppingFilter = Circuit.NONE;
         spread = 0;
@@ -212,7 +217,8 @@ final class Flow {
 
     /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
     void expressionFailed(Evaluation failed, int cause, int node) {
-        if (failed.origin() == Circuit.NONE) {
+        if (!blame.hasSuspect(failed)) {
+            blamelessError = failed.failure().description();
             fail(cause, node);
         } else if (colouring.failure == null) {
             colouring.failure = blame.assign(failed);

@@ -5,7 +5,6 @@ import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.automaton.cel.Items;
-import dev.tidelock.model.End;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
@@ -264,7 +263,7 @@ final class RuleFiring {
         origin = suspect;
         if (unknown != null) {
             // The cell may hold something for which every put is refused.
-            colouring.guessed |= unknownCell && circuit.end(suspect).kind() == End.Kind.PUT;
+            colouring.guessed |= unknownCell && flow.blame.isPut(suspect);
             return unknown;
         }
         Expression expression = circuit.rules(atom).expression(term);

@@ -304,6 +304,18 @@ class BlameTest {
         assertThat(booking.deadLetters.taken).containsExactly(json("1"));
     }
 
+    @Test
+    void aRunningTotalOutlivesAFailureThatReadsNothingElse() {
+        Booking booking = new Booking(
+                "sync(request, a) sync(free, a) readwrite<\"a + b\">(t, a) transformer<\"6 / value\">(t, c)");
+        booking.free("0");
+
+        booking.request("2", 1);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).contains(json("3"));
+    }
+
     private static Value value(String text) {
         return json(text.replace('\'', '"'));
     }

@@ -20,15 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
- * that step is ready. An expression that also reads a put's or a buffer's item
- * blames only a cell that holds items, and never an automaton's own state.
+ * that step is ready. An expression blames only a cell that holds items, and never an automaton's own state.
  */
 public final class CellFailures {
     /** The cell numbered {@code index} of the automaton {@code channel}. */
     public record Cell(int channel, int index) {}
 
-    /** A value, or null if it is not known; the cells from which it was made; and whether an item went into it too. */
-    private record Made(@Nullable Value value, Set<Cell> from, boolean hasItem) {}
+    /** A value, or null if it is not known, and the cells from which it was made. */
+    private record Made(@Nullable Value value, Set<Cell> from) {}
 
     /** What the ports and buffers may give now. */
     public interface Offers {
@@ -114,11 +113,11 @@ public final class CellFailures {
         if (channel == Wiring.NONE || wiring.isBuffer(channel)) {
             List<Value> items = offers.at(wire);
             return items == null
-                    ? List.of(new Made(null, Set.of(), true))
-                    : items.stream().map(item -> new Made(item, Set.of(), true)).toList();
+                    ? List.of(new Made(null, Set.of()))
+                    : items.stream().map(item -> new Made(item, Set.of())).toList();
         }
         return switch (wiring.primitive(channel)) {
-            case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of(), false));
+            case Primitive.SyncSpout _ -> List.of(new Made(Value.NULL, Set.of()));
             case Primitive.Rules automaton -> {
                 List<Made> values = new ArrayList<>();
                 enabled(channel, automaton).stream()
@@ -142,13 +141,13 @@ public final class CellFailures {
                 }
                 if (Failures.mayCostTooMuch(wiring.primitive(channel), made.value())
                         || Failures.mayRefuse(wiring, input, made.value())) {
-                    blame(made.from(), made.hasItem());
+                    blame(made.from());
                 }
                 try {
                     Failures.onward(wiring.primitive(channel), made.value())
-                            .forEach(value -> values.add(new Made(value, made.from(), made.hasItem())));
+                            .forEach(value -> values.add(new Made(value, made.from())));
                 } catch (ExpressionFailure _) {
-                    blame(made.from(), made.hasItem());
+                    blame(made.from());
                 }
             }
         }
@@ -158,12 +157,12 @@ public final class CellFailures {
     private List<Made> values(int channel, Term term) {
         return switch (term) {
             case Term.Empty _ -> List.of();
-            case Term.Constant constant -> List.of(new Made(constant.value(), Set.of(), false));
+            case Term.Constant constant -> List.of(new Made(constant.value(), Set.of()));
             case Term.Input input -> arriving(wiring.inputs(channel)[input.index()]);
             case Term.Memory memory -> {
                 Cell cell = new Cell(channel, memory.cell());
                 Value content = contents.apply(cell);
-                yield content == null ? List.of() : List.of(new Made(content, Set.of(cell), false));
+                yield content == null ? List.of() : List.of(new Made(content, Set.of(cell)));
             }
             case Term.Cel cel -> results(channel, cel);
         };
@@ -183,7 +182,6 @@ public final class CellFailures {
         for (List<Made> arguments : Sets.cartesianProduct(choices)) {
             Set<Cell> from =
                     arguments.stream().flatMap(made -> made.from().stream()).collect(Collectors.toSet());
-            boolean hasItem = arguments.stream().anyMatch(Made::hasItem);
             if (arguments.stream().anyMatch(made -> made.value() == null)) {
                 results.add(unknownResult(from));
                 continue;
@@ -191,24 +189,24 @@ public final class CellFailures {
             try {
                 Expression expression = Expression.over(cel.expression(), cel.variables());
                 List<Value> values = Lists.transform(arguments, made -> Objects.requireNonNull(made.value()));
-                results.add(new Made(expression.apply(values), from, hasItem));
+                results.add(new Made(expression.apply(values), from));
                 if (expression.mayCostTooMuch(values)) {
-                    blame(from, hasItem);
+                    blame(from);
                 }
             } catch (ExpressionFailure _) {
-                blame(from, hasItem);
+                blame(from);
             }
         }
         return results;
     }
 
     private Made unknownResult(Set<Cell> from) {
-        blame(from, true);
-        return new Made(null, from, true);
+        blame(from);
+        return new Made(null, from);
     }
 
-    private void blame(Set<Cell> cells, boolean besideAnItem) {
-        cells.stream().filter(cell -> !besideAnItem || holdsItems(cell)).forEach(failing::add);
+    private void blame(Set<Cell> cells) {
+        cells.stream().filter(this::holdsItems).forEach(failing::add);
     }
 
     /** Whether some rule fills the cell from an input, and none computes it from its own content. */
