@@ -54,7 +54,7 @@ An evaluation that passes a limit [fails](../docs/semantics.md#when-an-expressio
 | What | Limit |
 |---|---|
 | An expression | 4,096 characters, nested 64 deep |
-| One evaluation | 10,000 iterations, and 4 million units of values handled (an element, or 4 characters). A search in a text, `join` and `distinct` count the product of their operands' sizes; `lists.range` and `sort` count 8 for each element. Naming a list or an object of the item, even to look up one element, counts an eighth of all that is in it. |
+| One evaluation | 10,000 iterations, and 4 million units of values handled (an element, or 4 characters). A search in a text, `join` and `distinct` count the product of their operands' sizes; `lists.range` and `sort` count 8 for each element, and `split` 2. `flatten` and `format` count what is nested once for each level, and `format` all the digits of a double. Naming a list or an object of the item, even to look up one element, counts an eighth of all that is in it. |
 | A regular expression | 4,096 characters and 500 instructions. Its length times its longest repeat of a character and all its repeats of groups is at most 500,000. With `(?i)` it cannot name U+1C80 to U+1C88, even in a range. |
 | An expression's result; all results in one step | 1 MiB; 64 MiB |
 | The different values that one step gives to ports, buffers and cells | 64 MiB. If expressions make them, that takes heaps of 1 GiB with three copies each. In general it is a thirteenth of the heap, less its connectors and 128 MiB (a seventeenth with four copies, and so on), or three tenths of [the shard's share](../docs/limits.md#memory), or 8 MiB, whichever is most. One of its puts is refused. A step without a put waits until it fits, and `why` says so. |

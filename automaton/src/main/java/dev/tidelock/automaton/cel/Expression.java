@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Expression {
     static final String TOO_MUCH_TO_READ = "the items that it reads are too large together";
 
+    /** The library's error for a call goes on like this, and leaves out the cause. */
+    private static final String QUOTED_OPERANDS = " with arg(s) ";
+
     /** Any two items fit, since a value takes two bytes at least. */
     private static final int MAX_VALUES_READ = 1 << 21;
 
@@ -271,6 +274,9 @@ public final class Expression {
 
     private ExpressionException failure(Exception cause) {
         String reason = String.valueOf(cause.getMessage()).replaceFirst("^evaluation error[^ ]*( at \\S+)? ", "");
+        if (reason.contains(QUOTED_OPERANDS) && cause.getCause() instanceof IllegalArgumentException objection) {
+            reason = reason.substring(0, reason.indexOf(QUOTED_OPERANDS)) + ": " + objection.getMessage();
+        }
         if (reason.isEmpty() && cause instanceof CelEvaluationException failed) {
             // The JVM drops the message of an arithmetic exception that compiled code throws often.
             reason = switch (failed.getErrorCode()) {

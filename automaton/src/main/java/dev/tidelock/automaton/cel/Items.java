@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.primitives.UnsignedLong;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
@@ -67,6 +68,11 @@ public final class Items {
             Meter.walk(size());
             return super.entrySet();
         }
+
+        @Override
+        public String toString() {
+            return describe(this, new StringBuilder()).toString();
+        }
     }
 
     @SuppressWarnings("serial")
@@ -82,9 +88,30 @@ public final class Items {
             }
             return super.get(index);
         }
+
+        @Override
+        public String toString() {
+            return describe(this, new StringBuilder()).toString();
+        }
     }
 
     private Items() {}
+
+    /** The library's errors quote their operands, and Java's own text of a collection is copied at each level of nesting. */
+    @CanIgnoreReturnValue
+    private static StringBuilder describe(Object value, StringBuilder text) {
+        if (value instanceof Map.Entry<?, ?> field) {
+            return describe(field.getValue(), text.append(field.getKey()).append('='));
+        }
+        if (!((value instanceof Fields fields ? fields.entrySet() : value) instanceof Collection<?> parts)) {
+            return text.append(value);
+        }
+        text.append(value instanceof Fields ? '{' : '[');
+        for (var each = parts.iterator(); each.hasNext(); ) {
+            describe(each.next(), text).append(each.hasNext() ? ", " : "");
+        }
+        return text.append(value instanceof Fields ? '}' : ']');
+    }
 
     static Tree tree(Value item) throws IOException {
         if (item.decoded() instanceof WeakReference<?> kept && kept.get() instanceof Tree tree) {

@@ -26,8 +26,10 @@ public final class Keys {
 
     private static final int MOST_KEPT_CHARACTERS = 256;
 
-    /** From here on an item's integers are rounded to doubles, so that thousands would share a key. */
-    private static final double ROUNDED_FROM = 0x1p63;
+    /** From here on one double stands for several integers, which must not share a key. */
+    private static final double ROUNDED_FROM = 0x1p53;
+
+    private static final double BEYOND_LONG = 0x1p63;
 
     private record Found(Expression expression, String key) {}
 
@@ -103,8 +105,11 @@ public final class Keys {
         } catch (IOException e) {
             throw new ExpressionException(expression.text(), String.valueOf(e.getMessage()));
         }
-        if (sources.size() < 2) {
-            return digits(sources.stream().findAny().orElse(Double.toString(result)));
+        if (sources.stream().map(Keys::digits).distinct().limit(2).count() < 2) {
+            return sources.stream()
+                    .findAny()
+                    .map(Keys::digits)
+                    .orElse(Objects.requireNonNullElse(text(result), digits(Double.toString(result))));
         }
         Value withStrings = new Value(quoted.concat(item.bytes().substring(copied)), false);
         if (expression.evaluate(effort, withStrings) instanceof String picked && sources.contains(picked)) {
@@ -116,7 +121,7 @@ public final class Keys {
     }
 
     private static String digits(String number) {
-        return new BigDecimal(number).toBigInteger().toString();
+        return new BigDecimal(number).stripTrailingZeros().toPlainString();
     }
 
     private @Nullable Object pick(Value item) {
@@ -133,7 +138,7 @@ public final class Keys {
             case String text -> quoted(text);
             case Long _, UnsignedLong _ -> result.toString();
             case Double real
-            when Math.abs(real) < ROUNDED_FROM ->
+            when Math.abs(real) < BEYOND_LONG ->
                 real == Math.rint(real) ? Long.toString(real.longValue()) : real.toString();
             default -> null;
         };

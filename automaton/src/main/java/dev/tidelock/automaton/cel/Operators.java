@@ -2,17 +2,14 @@ package dev.tidelock.automaton.cel;
 
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
-import dev.cel.extensions.CelExtensions;
-import dev.cel.extensions.CelListsExtensions;
-import dev.cel.extensions.CelStringExtensions;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelStandardFunctions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -59,15 +56,11 @@ final class Operators {
         List<CelFunctionBinding> own = new Operators().bindings;
         Set<String> replaced =
                 own.stream().map(CelFunctionBinding::getOverloadId).collect(Collectors.toSet());
-        return builder.setStandardFunctions(CelStandardFunctions.newBuilder()
+        return Extensions.install(builder)
+                .setStandardFunctions(CelStandardFunctions.newBuilder()
                         .filterFunctions((_, overload) ->
                                 !replaced.contains(overload.toString().toLowerCase(Locale.ROOT)))
                         .build())
-                .addRuntimeLibraries(
-                        CelExtensions.strings(EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REVERSE))),
-                        CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.REVERSE))),
-                        CelExtensions.math(),
-                        CelExtensions.optional())
                 .addFunctionBindings(own);
     }
 
@@ -86,6 +79,8 @@ final class Operators {
                 function,
                 numbers(id + "_int64_double", Long.class, Double.class, accepts),
                 numbers(id + "_double_int64", Double.class, Long.class, accepts),
+                numbers(id + "_int64_uint64", Long.class, UnsignedLong.class, accepts),
+                numbers(id + "_uint64_int64", UnsignedLong.class, Long.class, accepts),
                 numbers(id + "_uint64_double", UnsignedLong.class, Double.class, accepts),
                 numbers(id + "_double_uint64", Double.class, UnsignedLong.class, accepts),
                 CelFunctionBinding.from(
@@ -103,7 +98,7 @@ final class Operators {
         if (one != other) {
             return !Double.isNaN(one) && !Double.isNaN(other) && accepts.test(one < other ? -1 : 1);
         }
-        boolean mayBeRounded = Math.abs(one) >= EXACT_IN_DOUBLE && Double.isFinite(one);
+        boolean mayBeRounded = Math.abs(one) >= EXACT_IN_DOUBLE && !(left instanceof Double && right instanceof Double);
         return accepts.test(mayBeRounded ? exact(left).compareTo(exact(right)) : 0);
     }
 
@@ -111,7 +106,15 @@ final class Operators {
         return number instanceof Double real ? new BigDecimal(real) : new BigDecimal(number.toString());
     }
 
-    private static int byCodePoint(String left, String right) {
+    /** A total order, with NaN last. */
+    static int compareNumbers(Number left, Number right) {
+        if (Double.isNaN(left.doubleValue()) || Double.isNaN(right.doubleValue())) {
+            return Double.compare(left.doubleValue(), right.doubleValue());
+        }
+        return sameNumber(left, right) ? 0 : ordered(left, right, sign -> sign < 0) ? -1 : 1;
+    }
+
+    static int byCodePoint(String left, String right) {
         for (int i = 0; i < left.length() && i < right.length(); i++) {
             if (left.charAt(i) != right.charAt(i)) {
                 return Integer.compare(left.codePointAt(i), right.codePointAt(i));
@@ -124,7 +127,7 @@ final class Operators {
         return list.stream().anyMatch(element -> equal(sought, element));
     }
 
-    private static boolean equal(Object left, @Nullable Object right) {
+    static boolean equal(Object left, @Nullable Object right) {
         return switch (left) {
             case Number number -> right instanceof Number other && sameNumber(number, other);
             case List<?> list -> {
@@ -138,6 +141,9 @@ final class Operators {
                 right instanceof Map<?, ?> other
                         && map.size() == other.size()
                         && map.keySet().stream().allMatch(key -> sameAt(key, map, other));
+            case Optional<?> optional
+            when optional.isPresent() ->
+                right instanceof Optional<?> other && equal(optional.get(), other.orElse(null));
             default -> left.equals(right);
         };
     }

@@ -37,6 +37,10 @@ class ExtensionsTest {
             [value.?owner.orValue('none'), value.?owner.name.hasValue(), value.bays[?7].orValue(0)] => ["none",false,0]
             {?'a': value.?owner, ?'b': value.?tonnes.optMap(t, t * 2.0)} => {"b":5.0}
             [value.?note.hasValue(), value.?note.orValue(1), value.bays.first().value()] => [true,null,3]
+            [value.bays[?1] == optional.of(dyn(1.0)), value.?owner == value.?id] => [true,false]
+            [''.indexOf('x'), ''.lastIndexOf('x'), '🚢ab'.indexOf('b', 1)] => [-1,-1,2]
+            [['🚢', 'Ａ'].sort()[0] < '🚢', ['🚢', 'Ａ'].sortBy(x, string(x))[0] < '🚢'] => [true,true]
+            [math.trunc(2e19) == 2e19, math.round(1e30) == 1e30, math.round(-value.tonnes)] => [true,true,-3.0]
             """)
     void extensionsWorkOnItems(String text, String result) throws ExpressionException {
         assertThat(evaluate(text, BOX)).isEqualTo(result);
@@ -65,6 +69,16 @@ class ExtensionsTest {
     }
 
     @Test
+    void whatIsNestedIsPricedByItsDepthAndItsDigits() {
+        Value deep = Value.json("[".repeat(900) + "0,".repeat(20_000) + "0" + "]".repeat(900));
+        for (String text : List.of("value.flatten(1000)", "'%s'.format([value])")) {
+            assertThatThrownBy(() -> evaluate(text, deep)).hasMessageEndingWith(Meter.EXCEEDED);
+        }
+        Value digits = Value.json("[" + "1e308,".repeat(60_000) + "0]");
+        assertThatThrownBy(() -> evaluate("size('%s'.format([value]))", digits)).hasMessageEndingWith(Meter.EXCEEDED);
+    }
+
+    @Test
     void aCostlyCallOnConstantsDoesNotCompile() {
         assertThat(Expressions.problem("lists.range(2000000000)", List.of())).contains(Meter.EXCEEDED);
     }
@@ -74,5 +88,11 @@ class ExtensionsTest {
         assertThat(evaluate("value.?owner" + ".optMap(x, {x: x})".repeat(25) + ".hasValue()", BOX))
                 .isEqualTo("false");
         assertThat(evaluate("value.bays" + ".sortBy(x, x)".repeat(25), BOX)).isEqualTo("[1,3,3]");
+    }
+
+    @Test
+    void aNullIsNotJoined() {
+        assertThatThrownBy(() -> evaluate("[value.id, value.note].join()", BOX))
+                .hasMessageEndingWith("must be strings");
     }
 }

@@ -22,8 +22,17 @@ final class Cost implements CelEvaluationListener {
     private static final Set<String> SEARCHES = Set.of("contains", "matches", "duration");
 
     /** Extensions that a server prices at no more than the square of their operands and a multiple of their result. */
-    private static final Set<String> QUADRATIC =
-            Set.of("indexOf", "lastIndexOf", "split", "replace", "join", "format", "lists.range", "sort", "distinct");
+    private static final Set<String> QUADRATIC = Set.of(
+            "indexOf",
+            "lastIndexOf",
+            "split",
+            "replace",
+            "join",
+            "format",
+            "flatten",
+            "lists.range",
+            "sort",
+            "distinct");
 
     private static final long QUADRATIC_FACTOR = 160;
 

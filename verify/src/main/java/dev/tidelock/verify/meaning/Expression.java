@@ -133,7 +133,7 @@ public final class Expression {
         return switch (run(List.of(item))) {
             case String text -> new Value(Json.write(text), false);
             case Double real
-            when Double.isFinite(real) && Math.abs(real) >= Math.pow(2, 63) -> Value.json(unrounded(real, item));
+            when Double.isFinite(real) && Math.abs(real) >= Math.pow(2, 53) -> Value.json(unrounded(real, item));
             case Double real
             when real % 1 == 0 -> Value.json(new BigDecimal(real).toBigInteger().toString());
             case Number number when Double.isFinite(number.doubleValue()) -> Value.json(number.toString());
@@ -146,7 +146,10 @@ public final class Expression {
         SequencedSet<String> found = new LinkedHashSet<>();
         JsonNode spelt = spell(Values.exactTree(item), key, found);
         return switch (found.size()) {
-            case 0 -> BigDecimal.valueOf(key).toBigInteger().toString();
+            case 0 ->
+                (Math.abs(key) < Math.pow(2, 63) ? new BigDecimal(key) : BigDecimal.valueOf(key))
+                        .toBigInteger()
+                        .toString();
             case 1 -> found.getFirst();
             default -> {
                 Object picked = run(List.of(new Value(Json.write(spelt), false)));
@@ -160,8 +163,9 @@ public final class Expression {
 
     private static JsonNode spell(JsonNode node, double number, Set<String> found) {
         if (node.isNumber() && node.doubleValue() == number) {
-            found.add(node.bigIntegerValue().toString());
-            return TextNode.valueOf(node.bigIntegerValue().toString());
+            String digits = node.decimalValue().stripTrailingZeros().toPlainString();
+            found.add(digits);
+            return TextNode.valueOf(digits);
         }
         if (node.isArray()) {
             return Json.MAPPER

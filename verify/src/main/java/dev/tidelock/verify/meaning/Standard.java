@@ -1,13 +1,10 @@
 package dev.tidelock.verify.meaning;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.compiler.CelCompilerLibrary;
 import dev.cel.extensions.CelExtensions;
-import dev.cel.extensions.CelListsExtensions;
-import dev.cel.extensions.CelStringExtensions;
 import dev.cel.parser.CelMacro;
 import dev.cel.parser.CelParserBuilder;
 import dev.cel.parser.CelStandardMacro;
@@ -17,12 +14,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What CEL's standard says, where the library says otherwise: numbers lie on one line, and texts are code points. */
@@ -57,24 +54,13 @@ final class Standard implements CelCompilerLibrary {
 
     static CelBuilder applyTo(CelBuilder builder) {
         Standard standard = new Standard();
-        return builder.addCompilerLibraries(
+        return StandardExtensions.applyTo(builder)
+                .addCompilerLibraries(
                         CelExtensions.strings(),
                         CelExtensions.math(),
                         CelExtensions.lists(),
                         CelExtensions.optional(),
                         standard)
-                .addRuntimeLibraries(
-                        CelExtensions.math(),
-                        CelExtensions.optional(),
-                        CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.REVERSE))),
-                        CelExtensions.strings(EnumSet.complementOf(EnumSet.of(CelStringExtensions.Function.REVERSE))))
-                .addFunctionBindings(CelFunctionBinding.fromOverloads(
-                        "reverse",
-                        CelFunctionBinding.from("list_reverse", List.class, list -> Lists.reverse((List<?>) list)),
-                        CelFunctionBinding.from(
-                                "string_reverse",
-                                String.class,
-                                text -> new StringBuilder(text).reverse().toString())))
                 .addFunctionBindings(standard.bindings)
                 .setStandardFunctions(CelStandardFunctions.newBuilder()
                         .filterFunctions((_, overload) ->
@@ -121,6 +107,8 @@ final class Standard implements CelCompilerLibrary {
                 List.of(
                         mixed(id + "_int64_double", Long.class, Double.class, signs),
                         mixed(id + "_double_int64", Double.class, Long.class, signs),
+                        mixed(id + "_int64_uint64", Long.class, UnsignedLong.class, signs),
+                        mixed(id + "_uint64_int64", UnsignedLong.class, Long.class, signs),
                         mixed(id + "_uint64_double", UnsignedLong.class, Double.class, signs),
                         mixed(id + "_double_uint64", Double.class, UnsignedLong.class, signs),
                         CelFunctionBinding.from(
@@ -155,13 +143,14 @@ final class Standard implements CelCompilerLibrary {
     }
 
     /** A form in which Java's equality is CEL's. NaN equals nothing. */
-    private static Object canonical(Object value) {
+    static Object canonical(Object value) {
         return switch (value) {
             case Double real when real.isNaN() -> new Object();
             case Double real when real.isInfinite() -> real > 0 ? INFINITY : INFINITY.negate();
             case Double real -> new BigDecimal(real);
             case Number whole -> new BigDecimal(whole.toString());
             case List<?> list -> list.stream().map(Standard::canonical).toList();
+            case Optional<?> optional -> optional.map(Standard::canonical);
             case Map<?, ?> map -> {
                 Map<Object, Object> form = new HashMap<>();
                 map.forEach((key, content) -> form.put(canonical(key), canonical(content)));

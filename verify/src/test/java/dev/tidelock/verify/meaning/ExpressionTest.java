@@ -39,6 +39,9 @@ class ExpressionTest {
                 "9007199254740993 > value + 9007199254740992.0 && 9007199254740993 != dyn(9007199254740992.0)",
                 "'\\uff21' < '😀' && double('1.5') == 1.5 && double(dyn(1)) == 1.0",
                 "{'a': 'x'}.?a.optMap(a, a + a).value().split('') == ['x', 'x'] && math.abs(value) in lists.range(1)",
+                "optional.of(value) == optional.of(dyn(0)) && ''.indexOf('x') == -1 && ['😀', '\\uff21'].sort()[1] == '😀'",
+                "math.trunc(2e19) == 2e19 && math.round(value - 2.5) == -3.0 && [value, 0].distinct().join() == '0.0'",
+                "math.greatest(value + 9007199254740992.0, 9007199254740993) == 9007199254740993 && [1, 2].sortBy(x, -x)[0] == 2",
                 "size([]" + ".map(x,{x:x})".repeat(50) + ") == 0")) {
             assertThat(Expression.overItem(truth).holds(Value.json("0.0")))
                     .as(truth)
@@ -78,5 +81,11 @@ class ExpressionTest {
         assertThat(Expression.overItem("value.a.b > 1 && has(value.c)").fields())
                 .contains(Set.of("a", "c"));
         assertThat(Expression.overItem("size(value) > 1").fields()).isEmpty();
+    }
+
+    @Test
+    void aLongKeyKeepsItsDigits() throws ExpressionFailure {
+        assertThat(Expression.overItem("value").key(Value.json("9007199254740993.0")))
+                .hasToString("9007199254740993");
     }
 }

@@ -1,0 +1,112 @@
+package dev.tidelock.automaton.cel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.model.Value;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every way to ask whether two numbers are equal, or which is less, gives the exact answer. */
+class CoherenceTest {
+    /** Each is an int or exactly a double. */
+    private static final List<String> NUMBERS = List.of(
+            "0",
+            "-0.0",
+            "1",
+            "1.0",
+            "1.5",
+            "-1",
+            "-1e0",
+            "4294967297",
+            "9007199254740992",
+            "9007199254740992.0",
+            "9007199254740993",
+            "-9007199254740993",
+            "-9007199254740992.0",
+            "9223372036854775807",
+            "9223372036854775808",
+            "-9223372036854775808",
+            "-9223372036854775808.0",
+            "18446744073709551616",
+            "-18446744073709551616");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a == b",
+                "!(a != b)",
+                "a <= b && a >= b",
+                "a in [b]",
+                "[[a]] == [[b]]",
+                "{'n': a} == {'n': b}",
+                "optional.of(a) == optional.of(b)",
+                "size([a, b].distinct()) == 1",
+                "size([{'n': [a]}, {'n': [b]}].distinct()) == 1",
+                "size([optional.of(a), optional.of(b)].distinct()) == 1",
+                "type(b) != int ? a == b : a in {b: 1}",
+                // CEL converts no double to the least int.
+                "type(b) != int || b < -9223372036854775807 ? a == b : {b: 1}[?a].hasValue()",
+                "type(b) != int || b < 0 ? a == b : dyn({uint(b): 1})[?a].hasValue()",
+                "type(b) != int || b < 0 ? a == b : size([a, uint(b)].distinct()) == 1",
+                "b != 0 ? a == b : !optional.ofNonZeroValue(a).hasValue()"
+            })
+    void equality(String text) {
+        assertThat(wrongPairs((a, b) -> holds(text, a, b), sign -> sign == 0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a < b",
+                "b > a",
+                "!(a >= b)",
+                "[b, a].sort()[0] != b",
+                "[b, a].sortBy(x, x)[0] != b",
+                "math.greatest(a, b) != a",
+                "math.greatest([b, a]) != a",
+                "math.least(b, a) != b",
+                "math.least(a, b, b) != b",
+                "type(b) != int || b < 0 ? a < b : a < uint(b)",
+                "type(b) != int || b < 0 ? a < b : math.greatest(a, uint(b)) != a"
+            })
+    void order(String text) {
+        assertThat(wrongPairs((a, b) -> holds(text, a, b), sign -> sign < 0)).isEmpty();
+    }
+
+    @Test
+    void guardsAndKeys() {
+        Keys keys = new Keys("value");
+        assertThat(wrongPairs((a, b) -> Items.same(a, b, new Effort()), sign -> sign == 0))
+                .isEmpty();
+        assertThat(wrongPairs((a, b) -> keys.of(a).equals(keys.of(b)), sign -> sign == 0))
+                .isEmpty();
+    }
+
+    private static Object holds(String text, Value a, Value b) {
+        try {
+            return Expressions.compile(text, List.of("a", "b")).evaluate(new Effort(), a, b);
+        } catch (ExpressionException e) {
+            return e.description();
+        }
+    }
+
+    private static List<String> wrongPairs(BiFunction<Value, Value, Object> question, IntPredicate truth) {
+        List<String> wrong = new ArrayList<>();
+        for (String a : NUMBERS) {
+            for (String b : NUMBERS) {
+                Object answer = question.apply(Value.json(a), Value.json(b));
+                if (!answer.equals(truth.test(new BigDecimal(a).compareTo(new BigDecimal(b))))) {
+                    wrong.add(a + " and " + b + ": " + answer);
+                }
+            }
+        }
+        return wrong;
+    }
+}
