@@ -125,7 +125,6 @@ CEL's extensions are charged before they run (`CallCosts`). Charged afterwards, 
 - `jobs` evaluates a key again, on the engine's thread, when its scan reaches the job.
 - `verify` checks that nothing is early, but not that nothing is late. It ran out of time on one history of 2,000 steps with two writers and five workers, since no
   reader sees the order of the puts. `check` judges a `join` or `jobs` only by its wiring.
-- Leased jobs' errors go to disk even when that is down to its reserve.
 - Letters that have yet to cross to their port's shard are not listed.
   The simulator does not retry letters.
 

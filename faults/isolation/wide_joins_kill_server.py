@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """Joins of 256 inputs get items with new keys at one input until they wait, and then another connector filters items of
-2 MB. No server dies (promises Q1 and Q10). `--control` gives the joins two inputs.
+2 MB. No server dies, and the groups leave half the heap free (promises Q1 and Q10). `--control` gives the joins two
+inputs.
 """
 
 from functools import partial
 
 from harness.cluster import QUEUE, Cluster, Verdict, background, now, options, run, say
+from harness.heap import live_bytes
 
 
 def fill(c: Cluster, name: str, end: float) -> int:
@@ -31,12 +33,14 @@ def case() -> Verdict:
             )
         fills = [background(partial(fill, c, name, now() + 45)) for name in names]
         groups = sum(each.result() for each in fills)
-        say("heap in MiB:", c.heaps_mib())
+        share = live_bytes(c.servers[0].pid) / c.metric("heap_limit_bytes", 0)
+        say(f"{share:.0%} of the heap is live")
         for seq in range(1, 4):
             say("a large item:", c.put("big/in", "p", seq, [{"a": [1]}] * 170_000, timeoutMs=8000))
         works, died = c.put("q/in", "p", 1, 1, timeoutMs=5000).ok, c.dead()
         c.explain_deaths()
-    return works and not died, f"after {groups} open groups, {died} servers died; the other queue works: {works}"
+    right = works and not died and share < 0.5
+    return right, f"after {groups} open groups, {died} servers died; the other queue works: {works}"
 
 
 if __name__ == "__main__":

@@ -99,6 +99,10 @@ final class Jobs implements Kind {
         Line(String key) {
             this.key = key;
         }
+
+        boolean mayLeaveBy(long output) {
+            return leaving == 0 || exit == output;
+        }
     }
 
     private final Primitive.Jobs definition;
@@ -135,6 +139,7 @@ final class Jobs implements Kind {
 
     private boolean mayOfferMore;
     private boolean releaseIsPaused;
+    private boolean resultAwaitsDisk;
     private boolean expiryAwaitsRounds;
 
     // When a lease was last found to have ended, and the index past the results that rounds held then.
@@ -177,6 +182,7 @@ final class Jobs implements Kind {
         forgetTaken(OUT);
         forgetTaken(FAILED);
         releaseFinished();
+        resultAwaitsDisk = false;
         long next = results.items.start();
         for (Value result;
                 next < results.items.end()
@@ -222,7 +228,7 @@ final class Jobs implements Kind {
         long dueNanos = Math.min(
                 results.items.size() == 0 && !expiryAwaitsRounds
                         ? leaseEndNanos()
-                        : awaitsSealing() ? table.nowNanos() + SEALING_NANOS : NEVER,
+                        : awaitsSealing() || resultAwaitsDisk ? table.nowNanos() + SEALING_NANOS : NEVER,
                 postponed.isEmpty() ? NEVER : postponed.element().time);
         return done ? Math.min(dueNanos, releaseIsPaused ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
@@ -397,7 +403,9 @@ final class Jobs implements Kind {
     private boolean mayOffer() {
         boolean hasMemory = !table.isFull()
                 && !table.queues.get(OUT).isOverLimit()
-                && !table.queues.get(FAILED).isOverLimit();
+                && !table.queues.get(FAILED).isOverLimit()
+                && !table.part.backlog.isTooMuchForDisk(
+                        table.queues.getLast().items.diskBytes());
         return hasMemory
                 ? hasCandidates()
                 : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.element());
@@ -442,7 +450,7 @@ final class Jobs implements Kind {
                         > PINNED_BYTES;
     }
 
-    /** Returns false while the job is on disk, or the ticket's take is in doubt here, though its worker may have heard of it. */
+    /** Returns false while the job is on disk, the disk is full, or the ticket's take is in doubt here, though its worker may have heard of it. */
     private boolean settle(JobResult result) {
         Job job = unfinished.get(result.ticket().job());
         if (job == null || job.serial != result.ticket().serial() || job.state == State.WAITING) {
@@ -450,6 +458,10 @@ final class Jobs implements Kind {
         }
         if (job.state == State.OFFERED) {
             return work.undecided() == 0;
+        }
+        if (!hasDiskFor(job, result)) {
+            resultAwaitsDisk = true;
+            return false;
         }
         if (result.error() != null) {
             return fail(
@@ -467,6 +479,18 @@ final class Jobs implements Kind {
             finish(job, OUT, output(value).text(",\"value\":").item(result.value()));
         }
         return value != null;
+    }
+
+    /** A result that has none stays in its queue, which holds the workers back and keeps all leases from ending. */
+    private boolean hasDiskFor(Job job, JobResult result) {
+        if (result.error() == null && result.value() == null) {
+            return true;
+        }
+        int exit = result.error() == null ? OUT : FAILED;
+        boolean leaves = (exit == OUT || job.attempts >= definition.tries())
+                && job.line.finished.isEmpty()
+                && job.line.mayLeaveBy(exit);
+        return !(leaves ? table.queues.get(exit) : table.queues.getLast()).fillsDisk();
     }
 
     /** Whether an undecided step may both take a job and answer one. No lease may end between its two halves. */
@@ -558,7 +582,7 @@ final class Jobs implements Kind {
     }
 
     private static boolean mayLeave(Job job) {
-        return job.line.leaving == 0 || job.line.exit == job.serial;
+        return job.line.mayLeaveBy(job.serial);
     }
 
     private void leave(Job job, Value output) {

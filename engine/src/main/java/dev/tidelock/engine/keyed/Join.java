@@ -14,7 +14,6 @@ import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -46,23 +45,78 @@ final class Join implements Kind {
         }
     }
 
-    /** The open groups of one key. */
+    /** An input that has filled its line's groups up to some newest one. */
+    private static final class Giver {
+        final int input;
+        Group newest;
+
+        @Nullable
+        Giver next;
+
+        Giver(int input, Group newest, @Nullable Giver next) {
+            this.input = input;
+            this.newest = newest;
+            this.next = next;
+        }
+    }
+
+    /** The open groups of one key. It takes no heap for an input that has given nothing. */
     private static final class Line {
-        /** By input, the oldest group that lacks it. */
-        final @Nullable Group[] lacking;
+        @Nullable
+        Giver givers;
 
         Group first;
         Group last;
 
-        Line(int inputs, Group only) {
-            lacking = new Group[inputs];
+        Line(Group only) {
             first = only;
             last = only;
         }
 
-        /** Whether the oldest group lacks that input and no other. */
-        boolean isCompletedBy(int input) {
-            return first.equals(lacking[input]) && Collections.frequency(Arrays.asList(lacking), first) == 1;
+        /** The oldest group that lacks that input. */
+        @Nullable
+        Group lacking(int input) {
+            Giver giver = giver(input);
+            return giver == null ? first : giver.newest.next;
+        }
+
+        void fill(int input, Group group) {
+            Giver giver = giver(input);
+            if (giver == null) {
+                givers = new Giver(input, group, givers);
+            } else {
+                giver.newest = group;
+            }
+        }
+
+        /** Whether the oldest group lacks that one of so many inputs, and no other. */
+        boolean isCompletedBy(int input, int inputs) {
+            return giver(input) == null
+                    && Stream.iterate(givers, Objects::nonNull, giver -> giver.next)
+                                    .count()
+                            == inputs - 1;
+        }
+
+        void removeFirst() {
+            Giver rest = givers;
+            givers = null;
+            while (rest != null) {
+                Giver giver = rest;
+                rest = giver.next;
+                if (!giver.newest.equals(first)) {
+                    giver.next = givers;
+                    givers = giver;
+                }
+            }
+            first = requireNonNull(first.next);
+        }
+
+        private @Nullable Giver giver(int input) {
+            Giver giver = givers;
+            while (giver != null && giver.input != input) {
+                giver = giver.next;
+            }
+            return giver;
         }
     }
 
@@ -109,7 +163,7 @@ final class Join implements Kind {
         table.store.rows().stream().filter(row -> !isClosed(row)).forEach(row -> {
             Line line = open(row.id, row.key);
             for (int item = 0; item < row.itemCount(); item++) {
-                line.lacking[(int) row.mark(item)] = null;
+                line.fill((int) row.mark(item), line.last);
             }
         });
         table.store.rows().stream()
@@ -264,7 +318,12 @@ final class Join implements Kind {
 
     private boolean isPartner(int input, Value item) {
         Line line = isCrowded() || table.pager.isBehind() ? null : lines.get(keys.of(item));
-        return line != null && line.lacking[input] != null && (!table.isOverfull() || line.isCompletedBy(input));
+        if (line == null || line.lacking(input) == null) {
+            return false;
+        }
+        return line.isCompletedBy(input, inlets.size())
+                ? !out.queue.fillsDisk()
+                : !table.isOverfull() && !table.queues.getLast().fillsDisk();
     }
 
     @Override
@@ -361,14 +420,15 @@ final class Join implements Kind {
     private void add(int input, Value item) {
         String key = keys.of(item);
         Line line = lines.get(key);
-        Group group = line == null ? null : line.lacking[input];
+        Group group = line == null ? null : line.lacking(input);
         if (inlets.size() == 1) {
             out.queue.add(table.render(text(key, new long[] {input}, List.of(item))));
         } else if (line == null || group == null) {
-            open(table.cursor, key).lacking[input] = null;
+            Line opened = open(table.cursor, key);
+            opened.fill(input, opened.last);
             table.put(new TableRow(table.cursor++, key, table.nowNanos(), new long[] {input}, List.of(item)), 0);
         } else {
-            line.lacking[input] = group.next;
+            line.fill(input, group);
             extend(table.row(group.id), input, item);
         }
     }
@@ -405,23 +465,20 @@ final class Join implements Kind {
 
     private Line open(long id, String key) {
         Group group = new Group(id);
-        Line line = lines.computeIfAbsent(key, _ -> new Line(inlets.size(), group));
+        Line line = lines.computeIfAbsent(key, _ -> new Line(group));
         if (line.last.id != id) {
             line.last.next = group;
             line.last = group;
         }
-        Arrays.setAll(line.lacking, input -> Objects.requireNonNullElse(line.lacking[input], group));
         return line;
     }
 
     private void removeOldest(String key) {
         Line line = requireNonNull(lines.get(key));
-        Group group = line.first;
-        if (group.next == null) {
+        if (line.first.next == null) {
             lines.remove(key);
         } else {
-            line.first = group.next;
-            Collections.replaceAll(Arrays.asList(line.lacking), group, group.next);
+            line.removeFirst();
         }
     }
 

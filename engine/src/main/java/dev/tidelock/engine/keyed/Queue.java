@@ -65,6 +65,11 @@ final class Queue {
         return inner.isOverLimit();
     }
 
+    /** Whether it may not even grow for work that is under way. Any thread may ask, and then gets only a guess. */
+    boolean fillsDisk() {
+        return outer.region.part.backlog.fillsDisk(items);
+    }
+
     boolean awaitsSealing() {
         return inner.awaitsSealing();
     }

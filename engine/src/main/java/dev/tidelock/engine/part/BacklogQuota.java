@@ -24,6 +24,9 @@ public final class BacklogQuota {
     /** What a part may add before its host has heard from the other parts, as a share of the connector's limit. */
     private static final int FIRST_SHARE = 64;
 
+    /** Once a buffer may keep less than this, a disk is well into its reserve. */
+    private static final long LEAST_DISK_BYTES = 16 << 20;
+
     private final Part part;
     private final Runnable review;
     private final long maxBytes;
@@ -87,6 +90,11 @@ public final class BacklogQuota {
     /** For anything that keeps chunks. */
     public boolean isTooMuchForDisk(long diskBytes) {
         return diskBytes > bufferDiskBytes;
+    }
+
+    /** Whether the disk has no room for that buffer, even to finish work that is under way. */
+    public boolean fillsDisk(Items buffer) {
+        return bufferDiskBytes < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
     }
 
     /** Whether a disk is down to its reserve. */

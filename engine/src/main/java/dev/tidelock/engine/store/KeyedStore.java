@@ -29,10 +29,13 @@ public final class KeyedStore {
     /** A row's objects here, and in the leader's indexes. */
     private static final int JOB_BYTES = 400;
 
-    private static final int GROUP_BYTES = 216;
+    private static final int GROUP_BYTES = 192;
 
     /** Its mark, and its index and size once it is paged out. */
     private static final int ITEM_BYTES = 24;
+
+    /** With the leader's note of its input. */
+    private static final int GROUPED_ITEM_BYTES = ITEM_BYTES + 24;
 
     /** More than any buffer has queues. */
     private static final int QUEUES_LIMIT = 2 * ConnectorLimits.JOIN_INPUTS;
@@ -196,8 +199,10 @@ public final class KeyedStore {
     }
 
     private void count(TableRow row, long sign) {
-        long ownBytes = definition instanceof Primitive.Join ? GROUP_BYTES : JOB_BYTES;
-        rowHeapBytes += sign * (ownBytes + 2L * row.key.length() + (long) ITEM_BYTES * row.itemCount());
+        long ownBytes = definition instanceof Primitive.Join
+                ? GROUP_BYTES + (long) GROUPED_ITEM_BYTES * row.itemCount()
+                : JOB_BYTES + (long) ITEM_BYTES * row.itemCount();
+        rowHeapBytes += sign * (ownBytes + 2L * row.key.length());
         pagedBytes += sign * row.bytesFrom(0);
         for (Value item : row.heapItems) {
             rowHeapBytes += sign * item.heapBytes();

@@ -1,0 +1,100 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.tidelock.engine.Chunk;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups and jobs that were let in must not outgrow the heap or the disk afterwards. */
+class KeyedGrowthTest {
+    private static final int COUNT = 150;
+    private static final long DISK_BYTES = 40 << 20;
+    private static final Value LARGE = Loads.text(400_000);
+
+    @Test
+    void anOpenGroupTakesNoHeapForTheInputsThatItLacks() {
+        int groups = 20_000;
+        assertThat(bytesToLead(groups) - bytesToLead(0)).isLessThan(500L * groups);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"retryMs\":3600000,\"error\"", "\"value\""})
+    void resultsWaitForAFullDisk(String field) {
+        SteppedDisk disk = diskOf(new Lockstep(
+                "(in, work, result, out, failed) { jobs<\"\", \"1h\", 3, 1000>(in, work, result, out, failed) }", ""));
+        Service work = disk.cluster.open("work");
+        disk.cluster
+                .open("in")
+                .putAll(IntStream.range(0, COUNT).mapToObj(Service::item).toList());
+        work.takeAll(COUNT);
+        disk.run(100);
+
+        assertWaitForTheDisk(
+                disk,
+                "result",
+                job -> "{\"ticket\":%s,%s:%s}"
+                        .formatted(Values.tree(work.taken.get(job)).path("ticket"), field, LARGE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void partnersWaitForAFullDisk(int inputs) {
+        SteppedDisk disk = diskOf(withGroups(inputs, COUNT));
+
+        assertWaitForTheDisk(disk, "in[2]", key -> "[%d,%s]".formatted(key, LARGE));
+    }
+
+    private static void assertWaitForTheDisk(SteppedDisk disk, String port, IntFunction<String> items) {
+        Service writer = disk.cluster.open(port);
+        for (int next = 0; next < COUNT; next++) {
+            long freeBytes = DISK_BYTES
+                    - disk.cluster.chunksOf(0).stream()
+                            .mapToLong(Chunk::itemBytes)
+                            .sum();
+            assertThat(freeBytes).isPositive();
+            disk.cluster.host(0).engine.admin().limitBacklogs(freeBytes / 4, Map.of());
+            writer.put(Value.json(items.apply(next)));
+            disk.run(5);
+        }
+        disk.cluster.host(0).engine.admin().limitBacklogs(Long.MAX_VALUE, Map.of());
+        disk.run(500);
+        assertThat(writer.completions()).isEqualTo(COUNT);
+    }
+
+    private static long bytesToLead(int groups) {
+        Lockstep cluster = withGroups(256, groups);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        cluster.elect(0);
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+
+    private static Lockstep withGroups(int inputs, int groups) {
+        Lockstep cluster = new Lockstep(
+                "(in[1..%1$d], out, late) { join<\"value[0]\", \"1h\", 100000>(in[1..%1$d], out, late) }"
+                        .formatted(inputs),
+                "");
+        Service first = cluster.open("in[1]");
+        IntStream.range(0, groups).forEach(key -> first.put(Value.json("[" + key + "]")));
+        cluster.runUntil(1000, () -> first.completions() == groups);
+        return cluster;
+    }
+
+    private static SteppedDisk diskOf(Lockstep cluster) {
+        return new SteppedDisk(cluster) {
+            @Override
+            public long headBytes() {
+                return 1 << 18;
+            }
+        };
+    }
+}
