@@ -14,7 +14,7 @@ from driver import DRIVERS, Driver, Json, Rejected
 from tidelock import _ports_pb2 as wire
 
 _Case = TypeVar("_Case", bound="Case")
-_LANES = 248
+_LANES = 300
 
 _running = ExitStack()
 atexit.register(_running.close)

@@ -1,8 +1,9 @@
 """Puts, takes and their outcomes on a healthy cluster."""
 
 import json
+from contextlib import suppress
 
-from driver import Driver, as_json
+from driver import Driver, Rejected, as_json
 from suite import Case, field, for_each_client
 
 MAX_VALUE_BYTES = 2 << 20
@@ -73,6 +74,20 @@ class Operations(Case):
             writer.put("b")
 
     @for_each_client
+    def test_closing_a_named_writer_uses_up_no_seq(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        reader = driver.reader(get)
+        for client, keeps in ("import", False), ("keeper", True):
+            writer = driver.writer(give, client=client, keepOutcomes=keeps)
+            writer.call("submit", values=[as_json(number) for number in (1, 2, 3)])
+            reader.call("take")
+            writer.call("close")
+            self.assertEqual(field("error", driver.call("outcomes"))[1:], ["CLOSED", "CLOSED"])
+            driver.writer(give, client=client).call("submit", values=[as_json("again")])
+            self.assertEqual(reader.call("take")["value"], as_json("again"))
+            self.assertEqual(field("seq", driver.call("outcomes")), [2])
+
+    @for_each_client
     def test_a_call_that_finds_no_room_is_not_sent(self, driver: Driver) -> None:
         give, get = self.cluster.new_meeting()
         writer = driver.writer(give, window=1)
@@ -104,6 +119,14 @@ class Operations(Case):
         with self.rejects("BAD_REQUEST: no operation after seq 2"):
             writer.put("third")
         self.assertEqual(driver.writer(source, client="import").put("mended")["seq"], 2)
+
+    @for_each_client
+    def test_no_put_of_a_named_writer_passes_a_value_that_is_too_large(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        with suppress(Rejected):
+            driver.writer(source, client="import").call("submit", values=[as_json("x" * MAX_VALUE_BYTES), as_json(2)])
+        driver.call("outcomes")
+        self.assertEqual(driver.reader(sink).call("take", timeoutMs=0).get("value"), None)
 
     @for_each_client
     def test_mistakes_name_their_cause(self, driver: Driver) -> None:

@@ -1,5 +1,8 @@
-# A stopped writer skips records (open)
+# A stopped writer skips records
 
-- **Found by** an independent model tester: `faults/clients/stopped_writer_skips_records.py`. After Ctrl-C, the next run skipped 200 of 300 records.
-- **Cause.** `close` cancels the waiting puts, and each refusal uses up a `seq`.
-- **Not yet tried.** A named writer's `close` could leave its untimed puts as a crash does.
+- **Found by** an independent model tester of the clients. After Ctrl-C, the next run skipped 200 of 300 records.
+- **Cause.** `close` cancelled the waiting puts, and each refusal used up a `seq`.
+- **Fix.** A named writer cancels nothing when it closes. It saves `done`, gives its puts a second, and leaves them as a crash would.
+- **At first** that held only for puts with no timeout, and not for a writer that keeps its outcomes. Those skipped records just the same.
+- **Cost.** The puts fail as `CLOSED` and may still happen, where they were refused. `cancel` before `close` gives the old outcome.
+- **Tests.** `stopped_writer_skips_records`, and `test_closing_a_named_writer_uses_up_no_seq`.

@@ -24,8 +24,8 @@ public final class WriteFile {
         byte[] digest = MessageDigest.getInstance("SHA-256").digest(content.getBytes(UTF_8));
         PortWriter writer = cluster.writer(args[0], "file-" + HexFormat.of().formatHex(digest));
         System.err.println("earlier runs sent " + (writer.nextSeq() - 1) + " of " + lines.size() + " lines");
-        // Line n is always seq n, so the cluster knows where to go on. A timeout, or closing while puts wait, would
-        // use up numbers without putting their lines.
+        // Line n is always seq n, so the cluster knows where to go on. A timeout would use up a number without its
+        // line.
         List<CompletableFuture<Outcome>> puts = lines.stream()
                 .skip(writer.nextSeq() - 1)
                 .map(line -> writer.putAsync(Payload.json(line)))

@@ -14,8 +14,7 @@ const cluster = connect();
 // The name stands for this very content, so the lines that it has put cannot be those of another file.
 const writer = await cluster.writer(port, { client: `file-${createHash("sha256").update(content).digest("hex")}` });
 console.error(`earlier runs sent ${writer.nextSeq - 1} of ${lines.length} lines`);
-// Line n is always seq n, so the cluster knows where to go on. A timeout, or closing while puts wait, would use up
-// numbers without putting their lines.
+// Line n is always seq n, so the cluster knows where to go on. A timeout would use up a number without its line.
 const puts = lines.slice(writer.nextSeq - 1).map((line) => writer.put(Payload.json(line)));
 for (const put of await Promise.all(puts)) {
   if (put.outcome === "refused") console.error(`line ${put.seq} was refused: ${put.reason}`);

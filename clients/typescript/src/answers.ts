@@ -109,6 +109,13 @@ export class Answers {
     }
   }
 
+  /** Returns the error of every operation after `seq`. */
+  noteGap(seq: number, cause: TidelockError): TidelockError {
+    this.#gapSeq = seq;
+    this.gapError = new TidelockError(cause.code, `${BEHIND} ${seq} happened, because of it: ${cause.message}`);
+    return this.gapError;
+  }
+
   #reject(operation: Operation, error: TidelockError, nowMs: number): void {
     if (error.code === "GONE" || error.code === "CONFLICT") {
       this.#end(operation, error);
@@ -121,13 +128,11 @@ export class Answers {
     }
     // The seq is still free, and the cluster would hold every later operation until someone used it. So each that was
     // sent goes again as cancelled, and fails when the cluster says that it has let go of it.
-    const why = `${BEHIND} ${operation.seq} happened, because of it: ${error.message}`;
-    this.gapError = new TidelockError(error.code, why);
-    this.#gapSeq = operation.seq;
+    const gapError = this.noteGap(operation.seq, error);
     for (const later of this.#window.operations.values()) {
       if (later.seq < operation.seq || later.word !== undefined) continue;
       if (later.firstSentAtMs === undefined) {
-        this.#fail(later, this.gapError);
+        this.#fail(later, gapError);
       } else {
         later.cancel(nowMs);
         this.#window.sendAgain(later);

@@ -2,7 +2,7 @@ import { TidelockError } from "./errors.js";
 import { readKeptPuts } from "./kept.js";
 import type { Session } from "./session.js";
 import { Subscription } from "./subscription.js";
-import { type Completed, type Outcome, type Refused, type Taken, type TakeOutcome, toPayload } from "./values.js";
+import type { Completed, Outcome, Refused, Taken, TakeOutcome } from "./values.js";
 import { Call, type Caller } from "./window.js";
 import { toNumber } from "./wire.js";
 
@@ -78,7 +78,7 @@ abstract class PortSession {
 
   /**
    * Cancels what still waits, then saves done or erases a throwaway name. It gives up after five seconds, and fails if
-   * a durable name's done may not be saved.
+   * a durable name's done may not be saved. A named writer cancels nothing, so that no number is used up.
    */
   close(): Promise<void> {
     return this.session.close();
@@ -93,7 +93,7 @@ abstract class PortSession {
 export class Writer extends PortSession {
   /** Puts a `Uint8Array` as opaque bytes, a `Payload` as it is, and anything else as JSON. */
   put(value: unknown, options?: CallOptions): Promise<Outcome> {
-    return call(options, (put) => this.session.put(toPayload(value), put));
+    return call(options, (put) => this.session.put(value, put));
   }
 
   /** Waits again for a put whose outcome was unknown. Putting the value again could double it. */

@@ -7,14 +7,14 @@ import { Pacer } from "./pacer.js";
 import { Putters } from "./putters.js";
 import type { Servers } from "./servers.js";
 import { Takers } from "./takers.js";
-import type { Payload } from "./values.js";
+import { type Payload, toPayload } from "./values.js";
 import { type Call, Operation, Window } from "./window.js";
 import { type Opened, type Request, type Response, toNumber } from "./wire.js";
 
 const LAZY_DONE_TICKS = 500 / TICK_MS;
 const EXPIRY_TICKS = 100 / TICK_MS;
 const CLOSE_TICKS = 5_000 / TICK_MS;
-/** Only a name is at stake, so closing waits less for that. */
+/** Closing waits less for a name, and for puts that it has left uncancelled. */
 const LEAVE_TICKS = 1_000 / TICK_MS;
 const MAX_BACK_OFF_TICKS = 200 / TICK_MS;
 
@@ -41,6 +41,8 @@ export class Session implements Listener {
   #doneAccountedFor = false;
   #ticks = 0;
   #closingSince: number | undefined;
+  /** Where done stays, if closing has left puts uncancelled. */
+  #doneAtStop: number | undefined;
   #backOffTicks = 0;
   #backOffUntil = 0;
   #flushDue = false;
@@ -96,9 +98,9 @@ export class Session implements Listener {
     if (error) throw error;
   }
 
-  put(value: Payload, call: Call): void {
+  put(value: unknown, call: Call): void {
     this.requireOpen();
-    this.#putters.backlog.push(new Operation(value, call));
+    this.#putters.backlog.push(new Operation(this.#encode(value), call));
     this.#putters.admit();
     this.#submitted(call);
   }
@@ -156,7 +158,13 @@ export class Session implements Listener {
       this.#closedUnopened = this.atOpen === undefined;
       this.#putters.endBacklog(Infinity, () => this.#closed());
       this.#done.sendAgain();
-      this.cancel();
+      if (this.#puts && !this.settings.forgetOnClose && this.window.hasTimeLeft(performance.now())) {
+        // A refusal would use up a number, and the name's next run would pass over its record.
+        this.#doneAtStop = this.#released();
+        this.#flushSoon();
+      } else {
+        this.cancel();
+      }
     }
     while (!this.failure) await this.changed();
     const unsaved = !(this.#doneAccountedFor || this.settings.forgetOnClose || this.#done.isSaved());
@@ -231,16 +239,32 @@ export class Session implements Listener {
       this.#hasTimeouts = true;
     }
     const { gapError } = this.#answers;
-    if (gapError && !hadGap) {
-      this.#putters.endBacklog(Infinity, () => gapError);
-      this.#done.sendAgain();
-    }
+    if (gapError && !hadGap) this.#stopAtGap(gapError);
     this.#done.saved(toNumber(response.doneSaved));
+  }
+
+  /** A promise tells of a bad value only after the next calls have been made, and those would get its number. */
+  #encode(value: unknown): Payload {
+    try {
+      return toPayload(value);
+    } catch (error) {
+      if (!this.#mayReuseSeq()) {
+        const cause = error instanceof TidelockError ? error : new TidelockError("BAD_REQUEST", String(error));
+        this.#stopAtGap(this.#answers.noteGap(this.window.next, cause));
+        this.#progressed();
+      }
+      throw error;
+    }
+  }
+
+  #stopAtGap(error: TidelockError): void {
+    this.#putters.endBacklog(Infinity, () => error);
+    this.#done.sendAgain();
   }
 
   /** A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers. */
   #mayReuseSeq(): boolean {
-    return !this.#puts || (this.#putters.backlog.length === 0 && !this.settings.resume);
+    return !this.#puts || (this.#putters.backlog.length === 0 && this.settings.forgetOnClose);
   }
 
   #progressed(): void {
@@ -262,6 +286,7 @@ export class Session implements Listener {
   /** A writer's first put releases the outcomes of the name's earlier sessions. */
   #released(): number {
     const { first, next } = this.window;
+    if (this.#doneAtStop !== undefined) return this.#doneAtStop;
     if (this.settings.keepOutcomes) return 0;
     if (first > this.#firstSeq) return Math.min(first - 1, this.#putters.heardThrough());
     return this.#puts && next > first ? Math.min(first, toNumber(this.atOpen?.nextSeq)) - 1 : 0;
@@ -283,10 +308,11 @@ export class Session implements Listener {
     this.#flushDue = false;
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
-    const settled = this.window.unsettled === 0 && !this.#mayForget() && this.#done.isSaved();
+    const stopped = this.#doneAtStop !== undefined && this.#ticks - (this.#closingSince ?? 0) >= LEAVE_TICKS;
+    const settled = (this.window.unsettled === 0 || stopped) && !this.#mayForget() && this.#done.isSaved();
     if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
     this.#doneAccountedFor = true;
-    this.end(this.#answers.gapError ?? this.#closed());
+    this.end(stopped ? this.#closed() : (this.#answers.gapError ?? this.#closed()));
   }
 
   #nextRequest(): Request | undefined {

@@ -85,6 +85,11 @@ export class Window {
     return this.#putBytes >= MAX_PUT_BYTES ? 0 : Math.max(0, this.limit - (this.next - this.first));
   }
 
+  /** Whether a cancel would cut an operation's wait short. */
+  hasTimeLeft(nowMs: number): boolean {
+    return [...this.operations.values()].some((each) => each.word === undefined && each.deadlineMs > nowMs);
+  }
+
   firstUnreported(): Operation | undefined {
     for (const operation of this.operations.values()) {
       if (!operation.reported) return operation;

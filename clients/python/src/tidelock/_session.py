@@ -30,7 +30,7 @@ from tidelock._window import NEVER, Call, News, Promise, Window
 _LAZY_DONE_TICKS = ticks(0.5)
 _EXPIRY_TICKS = ticks(0.1)
 _CLOSE_TICKS = ticks(5)
-# Only a name is at stake, so closing waits less for that.
+# Closing waits less for a name, and for puts that it has left uncancelled.
 _LEAVE_TICKS = ticks(1)
 _MAX_BACK_OFF_TICKS = ticks(0.2)
 # The largest put that is left to an errand without waiting for it.
@@ -64,6 +64,8 @@ class Session:
         self.at_open = wire.Opened()
         self.failure: TidelockError | None = None
         self.closing_since: int | None = None
+        # Where done stays, if closing has left puts uncancelled.
+        self._done_at_stop: int | None = None
         self._has_timeouts = False
         # Called under the lock after answers have been applied, when a full window gains room, and at the end.
         self.on_progress: Callable[[], None] = lambda: None
@@ -219,7 +221,12 @@ class Session:
                 self._closed_unopened = not self.opened.is_set()
                 self.putters.refuse_backlog(NEVER, self._closed())
                 self._done.send_again()
-                self.cancel()
+                if self._puts and not self.options.forget_on_close and self.window.has_time_left(time.monotonic()):
+                    # A refusal would use up a number, and the name's next run would pass over its record.
+                    self._done_at_stop = self._released()
+                    self.flush()
+                else:
+                    self.cancel()
 
     async def close(self) -> None:
         """Raises, once, if the session has ended with the done of a durable name unsaved."""
@@ -343,7 +350,7 @@ class Session:
 
     def _may_reuse_seq(self) -> bool:
         """A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers."""
-        return not (self._puts and (self.putters.backlog or self.options.resume))
+        return not self._puts or (self.options.forget_on_close and not self.putters.backlog)
 
     def _admit(self) -> None:
         if self.failure is None and self.answers.gap_error is None:
@@ -353,6 +360,8 @@ class Session:
     def _released(self) -> int:
         """A writer's first put releases the outcomes of the name's earlier sessions."""
         window = self.window
+        if self._done_at_stop is not None:
+            return self._done_at_stop
         if self.options.keep_outcomes:
             return 0
         if window.first > self._first_seq:
@@ -367,14 +376,15 @@ class Session:
                 self._loop.call_later(wait_seconds, self._flush)
                 return
             self._flush_due = False
-            settled = self.window.unsettled == 0 and not self._may_forget() and self._done.is_saved()
+            stopped = self._done_at_stop is not None and self._ticks - (self.closing_since or 0) >= _LEAVE_TICKS
+            settled = (self.window.unsettled == 0 or stopped) and not self._may_forget() and self._done.is_saved()
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
             finished = finished and not self._is_leaving()
             self._done_accounted_for |= finished
         self._link.wake()
         self._deliver()
         if finished:
-            self.end(self.answers.gap_error or self._closed())
+            self.end(self._closed() if stopped else self.answers.gap_error or self._closed())
 
     def _keep_ticking(self) -> None:
         """Needs the lock."""

@@ -99,6 +99,10 @@ class Window:
     def start_at(self, seq: int) -> None:
         self.first = self.next = self._send_from = seq
 
+    def has_time_left(self, now: float) -> bool:
+        """Whether a cancel would cut an operation's wait short."""
+        return any(each.word is None and each.deadline > now for each in self.operations.values())
+
     def room(self) -> int:
         return 0 if self._put_bytes >= _MAX_PUT_BYTES else self._limit - (self.next - self.first)
 

@@ -35,7 +35,8 @@ class _Awaiting(PortSession):
     async def close(self) -> None:
         """Cancels what still waits, then saves done or erases a throwaway name.
 
-        It gives up after five seconds, and raises if a durable name's done may not be saved.
+        It gives up after five seconds, and raises if a durable name's done may not be saved. A named writer cancels
+        nothing, so that no number is used up.
         """
         await NETWORK.finish(self._session.close())
 

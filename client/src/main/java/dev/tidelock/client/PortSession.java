@@ -73,7 +73,8 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
 
     /**
      * Cancels what is still waiting, reports the outcomes, and saves {@code done} or erases a throwaway name. It gives
-     * up after five seconds.
+     * up after five seconds. A named writer cancels nothing, so that no number is used up. Puts that
+     * still wait after a second fail as {@code CLOSED}.
      *
      * @throws TidelockException if a durable name's {@code done} may not be saved, so that its items may come again
      */

@@ -25,7 +25,7 @@ final class Session implements Link.Listener {
     private static final int LAZY_DONE_TICKS = Loop.ticks(500);
     private static final int EXPIRY_TICKS = Loop.ticks(100);
     private static final int CLOSE_TICKS = Loop.ticks(5_000);
-    /** Only a name is at stake, so closing waits less for that. */
+    /** Closing waits less for a name, and for puts that it has left uncancelled. */
     private static final int LEAVE_TICKS = Loop.ticks(1_000);
 
     private static final int MAX_BACK_OFF_TICKS = Loop.ticks(200);
@@ -65,6 +65,9 @@ final class Session implements Link.Listener {
 
     private boolean expectsAnswers;
     private long closingSinceTick = -1;
+    /** Where {@code done} stays, if closing has left puts uncancelled. Otherwise -1. */
+    private long doneAtStop = -1;
+
     private long backOffUntilTick;
     private int backOffTicks;
     private boolean started;
@@ -133,7 +136,7 @@ final class Session implements Link.Listener {
 
     /** Whether the next put may have a rejected one's seq. Not if it was made already, or if a later run goes by the numbers. */
     private boolean mayReuseSeq() {
-        return !puts || (blockedCallers == 0 && !resumes());
+        return !puts || (blockedCallers == 0 && options.forgetOnClose());
     }
 
     private boolean resumesTheNameOf(Session other) {
@@ -263,7 +266,14 @@ final class Session implements Link.Listener {
             closingSinceTick = ticker.ticks();
             calledOff |= firstSeq == 0;
             done.sendAgain();
-            cancel();
+            if (puts && !options.forgetOnClose() && window.hasTimeLeft(System.nanoTime())) {
+                // A refusal would use up a number, and the name's next run would pass over its record.
+                doneAtStop = released();
+                wakeCallers();
+                flushIn(0);
+            } else {
+                cancel();
+            }
         }
         return ended.thenRun(this::requireDoneSaved);
     }
@@ -497,6 +507,9 @@ final class Session implements Link.Listener {
 
     /** A writer's first put releases the outcomes of the name's earlier sessions. */
     private long released() {
+        if (doneAtStop >= 0) {
+            return doneAtStop;
+        }
         long through = window.first() - 1;
         if (window.first() <= firstSeq) {
             through = puts && window.next() > firstSeq ? Math.min(through, atOpen.getNextSeq() - 1) : 0;
@@ -525,7 +538,8 @@ final class Session implements Link.Listener {
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
     private synchronized @Nullable TidelockException finished() {
-        boolean settled = firstSeq == 0 || (window.unsettled() == 0 && !mayForget() && done.isSaved());
+        boolean stopped = doneAtStop >= 0 && ticker.ticks() - closingSinceTick >= LEAVE_TICKS;
+        boolean settled = firstSeq == 0 || ((window.unsettled() == 0 || stopped) && !mayForget() && done.isSaved());
         if (failure != null || isOpen() || !settled || isLeaving()) {
             return null;
         }

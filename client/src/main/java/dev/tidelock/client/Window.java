@@ -109,6 +109,16 @@ final class Window {
         return unsettled;
     }
 
+    /** Whether a cancel would cut an operation's wait short. */
+    boolean hasTimeLeft(long nowNanos) {
+        for (long seq = first; seq < next; seq++) {
+            if (!slot(seq).settled && slot(seq).overdueNanos(nowNanos) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int room() {
         return putBytes >= MAX_PUT_BYTES ? 0 : limit - (int) (next - first);
     }

@@ -131,8 +131,8 @@ final class Events implements Callback, AutoCloseable {
         if (!ending) {
             ending = true;
             endingSinceNanos = System.nanoTime();
+            session.cancel();
             if (session instanceof PortReader) {
-                session.cancel();
                 queue.add(Optional.empty());
             } else {
                 var _ = closeSession();
