@@ -49,6 +49,9 @@ final class TakeStream {
     private long written;
     private long unwritten;
     private long releasedSeq;
+    // The span of the takes whose items are unwritten or whose outcomes are unknown. Refusals may lie within it.
+    private long firstLeftSeq = Long.MAX_VALUE;
+    private long lastLeftSeq;
     private long lastItemNanos = System.nanoTime();
     private Events.@Nullable Event setback;
 
@@ -77,15 +80,26 @@ final class TakeStream {
             switch (event) {
                 case Events.Completed(var outcome) -> write(outcome);
                 case Events.Refused refused -> onRefused(refused);
-                default -> {
-                    // An unknown outcome matters more than anything else that went wrong.
-                    setback = setback instanceof Events.Unknown ? setback : event;
-                    events.end();
+                case Events.Unknown unknown -> {
+                    leave(unknown.seq());
+                    stopAt(unknown);
                 }
+                default -> stopAt(event);
             }
             ask(timeLeft());
         }
         return conclude();
+    }
+
+    /** An unknown outcome matters more than anything else that went wrong. */
+    private void stopAt(Events.Event event) {
+        setback = setback instanceof Events.Unknown ? setback : event;
+        events.end();
+    }
+
+    private void leave(long seq) {
+        firstLeftSeq = Math.min(firstLeftSeq, seq);
+        lastLeftSeq = Math.max(lastLeftSeq, seq);
     }
 
     private void hurry() {
@@ -154,6 +168,7 @@ final class TakeStream {
             wanted--;
         } else {
             unwritten++;
+            leave(outcome.seq());
             events.end();
         }
     }
@@ -256,7 +271,7 @@ final class TakeStream {
         boolean collects = keptOnly || options.client == null;
         List<String> words =
                 new ArrayList<>(List.of(collects ? "collect" : "take", reader.port(), "--client", reader.client()));
-        if (metBytes) {
+        if (metBytes || options.output.json) {
             words.add("--json");
         }
         if (collects) {
@@ -264,11 +279,13 @@ final class TakeStream {
                     options.client == null ? List.of("--erase") : writtenItems == null ? List.of("--keep") : List.of());
             return options.cluster.commandLine(words);
         }
+        long takes = items;
         if (options.seq != null) {
-            words.addAll(List.of("--seq", Long.toString(options.seq + written)));
+            words.addAll(List.of("--seq", Long.toString(firstLeftSeq)));
+            takes = lastLeftSeq - firstLeftSeq + 1;
         }
-        if (items != 1) {
-            words.addAll(items == ENDLESS ? List.of("--follow") : List.of("--count", Long.toString(items)));
+        if (takes != 1) {
+            words.addAll(takes == ENDLESS ? List.of("--follow") : List.of("--count", Long.toString(takes)));
         }
         return options.cluster.commandLine(words);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidelock.client.Payload;
 import dev.tidelock.client.SessionOptions;
 import dev.tidelock.client.Tidelock;
 import java.io.IOException;
@@ -72,6 +73,24 @@ class StoppedTakesTest {
 
         Object[] words = advice.substring(advice.indexOf("take closed/out")).split(" ", -1);
         assertThat(cli.ok(words).lines()).isNotEmpty().isEqualTo(kept);
+    }
+
+    @Test
+    void theCommandForTheRestOfNumberedTakesAllowsForRefusals() throws IOException {
+        cli.ok("deploy", "examples/queue.treo", "--name", "holes");
+        try (Tidelock earlier = cluster.connect()) {
+            var writer = earlier.writer("holes/in");
+            var reader = earlier.reader("holes/out", SessionOptions.named("billing").keepingOutcomes());
+            for (String item : List.of("1", "2")) {
+                reader.take(Duration.ZERO);
+                writer.put(Payload.json(item));
+                reader.take();
+            }
+        }
+        Process take = cli.launch("take", "holes/out", "--client", "billing", "--seq", 1, "--count", 4);
+        take.getInputStream().close();
+
+        assertThat(new String(take.getErrorStream().readAllBytes(), UTF_8)).contains("--seq 2 --count 3");
     }
 
     @Test
