@@ -3,6 +3,7 @@
 import json
 import subprocess
 import unittest
+from contextlib import ExitStack
 from pathlib import Path
 
 from cluster import wait_until
@@ -22,6 +23,19 @@ class Examples(unittest.TestCase):
 
     def test_typescript(self) -> None:
         self._run_pipeline("typescript")
+
+    def test_opaque_bytes_reach_the_ledger_and_the_receipt_unaltered(self) -> None:
+        cluster = shared_cluster()
+        for language, (_, service, reader) in EXAMPLES.items():
+            with self.subTest(language), ExitStack() as ending:
+                (first, middle), (source, sink) = cluster.new_queue(), cluster.new_queue()
+                for port in source, first:
+                    cluster.call("put", port=port, client="w", seq=1, valueBase64="Ivgi")
+                (ledger := cluster.folder / f"{language}.bytes").touch()
+                for command in [*service, middle, source], [*reader, sink, str(ledger)]:
+                    ending.callback(ending.enter_context(subprocess.Popen(command, env=cluster.environment)).kill)
+                wait_until("the ledger has 2 lines", lambda: _count_lines(ledger) == 2)
+                self.assertEqual(ledger.read_bytes(), b'1\t"\xf8"\n2\t{"receipt": 1, "forBase64": "Ivgi"}\n')
 
     def _run_pipeline(self, language: str) -> None:
         cluster = shared_cluster()

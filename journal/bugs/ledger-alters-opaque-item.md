@@ -1,10 +1,6 @@
-# The TypeScript ledger altered opaque items
+# The example ledger alters an opaque item
 
-**Open.**
-
-- **Found by** an independent model tester of the clients and connectors.
-- **Promise.** The example appends each item exactly once, and the languages behave the same.
-- **How it showed.** Bytes that are not UTF-8 were saved as U+FFFD. Java and Python saved them whole. Wrong in 2 runs of 2; the control passed.
-- **Cause** (by reading). `keep-ledger.ts` writes `item.text()`, and then acknowledges the item.
-- **Suggested fix.** Read and write the ledger as `latin1`, as the Java example does.
-- **Script.** `faults/clients/ledger_alters_opaque_item.py`
+- **Found by** an independent model tester of the clients. The TypeScript ledger saved the byte `f8` as U+FFFD, and acknowledged the item.
+- **Cause.** It passed items through `text()`.
+- **Fix.** It writes the bytes. The three services for receipts had the same mistake, and failed at every start on most such items. They now write `forBase64`.
+- **Tests.** `ledger_alters_opaque_item`, and `test_opaque_bytes_reach_the_ledger_and_the_receipt_unaltered`.

@@ -3,6 +3,7 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
+import java.util.Base64;
 
 /** IssueReceipts FROM TO: takes each item and puts one receipt for it, however often it is killed and run. */
 public final class IssueReceipts {
@@ -20,8 +21,12 @@ public final class IssueReceipts {
         }
         while (reader.take() instanceof Outcome.Completed taken) {
             if (taken.seq() >= writer.nextSeq()) {
-                String item = taken.item().text();
-                String receipt = "{\"receipt\": " + taken.seq() + ", \"for\": " + item + "}";
+                Payload value = taken.item();
+                String field = value.opaque() ? "forBase64" : "for";
+                String item = value.opaque()
+                        ? '"' + Base64.getEncoder().encodeToString(value.toByteArray()) + '"'
+                        : value.text();
+                String receipt = "{\"receipt\": " + taken.seq() + ", \"" + field + "\": " + item + "}";
                 if (writer.put(Payload.json(receipt)) instanceof Outcome.Refused refused) {
                     System.err.println("no receipt for " + item + ": " + refused.reason());
                 }

@@ -1,6 +1,7 @@
 """issue_receipts.py FROM TO: takes each item and puts one receipt for it, however often it is killed and run."""
 
 import asyncio
+import base64
 import sys
 
 import tidelock.aio
@@ -17,10 +18,12 @@ async def serve(source: str, target: str) -> None:
         sys.exit("the takes and puts of 'receipts' are out of step: collect its items, and go on under a new name")
     async for taken in reader:
         if taken.seq >= writer.next_seq:
-            receipt = f'{{"receipt": {taken.seq}, "for": {taken.item.text()}}}'
+            field = "forBase64" if taken.item.opaque else "for"
+            item = f'"{base64.b64encode(taken.item.data).decode()}"' if taken.item.opaque else taken.item.text()
+            receipt = f'{{"receipt": {taken.seq}, "{field}": {item}}}'
             outcome = await writer.put(tidelock.Payload.json(receipt))
             if not isinstance(outcome, tidelock.Completed):
-                print(f"no receipt for {taken.item.text()}: {outcome.reason}", file=sys.stderr)
+                print(f"no receipt for {item}: {outcome.reason}", file=sys.stderr)
         reader.acknowledge(taken.seq)
 
 

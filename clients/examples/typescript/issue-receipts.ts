@@ -16,8 +16,11 @@ if (writer.nextSeq <= reader.doneAtOpen || writer.nextSeq > reader.nextSeqAtOpen
 }
 for await (const taken of reader) {
   if (taken.seq >= writer.nextSeq) {
-    const put = await writer.put(Payload.json(`{"receipt": ${taken.seq}, "for": ${taken.item.text()}}`));
-    if (put.outcome !== "completed") console.error(`no receipt for ${taken.item.text()}: ${put.reason}`);
+    const { bytes, opaque } = taken.item;
+    const field = opaque ? "forBase64" : "for";
+    const item = opaque ? `"${Buffer.from(bytes).toString("base64")}"` : taken.item.text();
+    const put = await writer.put(Payload.json(`{"receipt": ${taken.seq}, "${field}": ${item}}`));
+    if (put.outcome !== "completed") console.error(`no receipt for ${item}: ${put.reason}`);
   }
   reader.acknowledge(taken.seq);
 }

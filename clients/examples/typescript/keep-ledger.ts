@@ -6,11 +6,11 @@ import { connect } from "tidelock";
 const [port, path] = process.argv.slice(2);
 if (!port || !path) throw new Error("usage: keep-ledger PORT LEDGER");
 
-// Each line is SEQ, a tab and the item. A crash may have torn the last one.
+// Each line is SEQ, a tab and the item. A crash may have torn the last one. One character is one byte here.
 const ledger = await open(path, "a+");
 const saved = await ledger.readFile();
 await ledger.truncate(saved.lastIndexOf("\n") + 1);
-const lines = saved.toString().split("\n").slice(0, -1);
+const lines = saved.toString("latin1").split("\n").slice(0, -1);
 const savedLines = new Set(lines);
 const lastSeq = Number.parseInt(lines.at(-1) ?? "0", 10);
 
@@ -19,11 +19,11 @@ if (lastSeq >= reader.nextSeqAtOpen) {
   throw new Error(`${path} is ahead of the cluster, whose numbers have begun anew: start a new ledger`);
 }
 for await (const taken of reader) {
-  const line = `${taken.seq}\t${taken.item.text().replaceAll("\n", " ")}`;
+  const line = `${taken.seq}\t${Buffer.from(taken.item.bytes).toString("latin1").replaceAll("\n", " ")}`;
   // An item that was saved but not yet acknowledged comes again, with the same seq.
   if (taken.seq > lastSeq) {
     // The seq and the item's effect are saved in one write. With a database, use one transaction.
-    await ledger.appendFile(`${line}\n`);
+    await ledger.appendFile(`${line}\n`, "latin1");
     await ledger.sync();
   } else if (!savedLines.has(line)) {
     throw new Error(`${path} does not have the item of seq ${taken.seq}: start a new ledger`);
