@@ -17,5 +17,3 @@ These are from reading, unless a row says otherwise.
 | `Waits.examine` | A large old put may use up the work of younger requests. | The same, with patience. |
 | `Survey.giveUp` | A large item may make local steps need the parent's site. | Cut that site off. |
 | `jobs` | Seen once: the wrapper takes a job that is nested 1,000 deep past the limit, and it becomes a dead letter. | Filter the output. |
-| `to_postgres.py` | An item that is not JSON may crash it at every start. | Put opaque bytes. |
-| `from_postgres.py` | A restarted bridge may delete another's unsent rows, and a frozen one's lock may block its successor. | Two bridges in one database. |

@@ -10,27 +10,39 @@ import tidelock
 NUMBER = """
     WITH fresh AS (SELECT id, row_number() OVER (ORDER BY id) AS n FROM outbox WHERE seq IS NULL ORDER BY id LIMIT 100)
     UPDATE outbox SET seq = %s + n FROM fresh WHERE outbox.id = fresh.id"""
+DUE = "SELECT item::text FROM outbox WHERE seq BETWEEN %s AND %s ORDER BY seq"
 
 port = sys.argv[1]
+out_of_step = f"the outbox and {port} are out of step: another bridge has taken over, or one side was restored"
 database = psycopg.connect(autocommit=True)
+# A copy that hangs in a transaction would otherwise keep its successor out.
+database.execute("SET idle_in_transaction_session_timeout = '5s'")
+cluster = tidelock.connect()
+cluster.writer(port, "postgres", keep_outcomes=True).close()  # A mistyped port must not get the outbox.
+database.execute("INSERT INTO outbox_port (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
+[(owner,)] = database.execute("SELECT port FROM outbox_port")
+if owner != port:
+    sys.exit(f"this outbox is for {owner}: give {port} tables of its own, in another schema")
 database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
-# It sets no timeout and never closes, since either would have a put refused.
-writer = tidelock.connect().writer(port, "postgres")
+# It sets no timeout, since that would have a put refused.
+writer = cluster.writer(port, "postgres")
 outcomes: list[tidelock.Outcome] = [*writer.kept_outcomes()]
 
 while True:
     with database.transaction():
         [(last,)] = database.execute("SELECT seq FROM bridge WHERE port = %s FOR UPDATE", [port])
+        if writer.next_seq > last + 1:
+            sys.exit(out_of_step)
         last += database.execute(NUMBER, [last]).rowcount
         database.execute("UPDATE bridge SET seq = %s WHERE port = %s", [last, port])
-        due = list(database.execute("SELECT item::text FROM outbox WHERE seq >= %s ORDER BY seq", [writer.next_seq]))
-        if writer.next_seq + len(due) != last + 1:
-            sys.exit(f"the outbox and {port} are out of step: another bridge has taken over, or one side was restored")
         for outcome in outcomes:
             if isinstance(outcome, tidelock.Refused):
                 database.execute("UPDATE outbox SET refused = %s WHERE seq = %s", [outcome.reason, outcome.seq])
         settled = [outcome.seq for outcome in outcomes]
         database.execute("DELETE FROM outbox WHERE seq = ANY(%s) AND refused IS NULL", [settled])
+    due = list(database.execute(DUE, [writer.next_seq, last]))
+    if writer.next_seq + len(due) != last + 1:
+        sys.exit(out_of_step)
     puts = [writer.submit(tidelock.Payload.json(item)) for (item,) in due]
     outcomes = [put.result() for put in puts]
     if not due:
