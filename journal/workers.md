@@ -26,6 +26,20 @@ It was to repeat its reports there, because a ticket counts once. That and the p
 An argument would drift from the connector, `describe` needs an admin's token, and a fixed short period costs a put for every running job. The ticket now ends with the lease in milliseconds.
 A change that shortens the lease to under a third can therefore cost a running job one try.
 
+## A silent worker
+
+A worker renews at a third of the lease, so a job comes back no sooner than two thirds of a lease after its worker falls silent. By then that worker's takes must be gone.
+
+| Option | Verdict |
+|---|---|
+| Count no try for a take that lacks `done` | It misses a worker that froze while it ran the job. And a job that kills its workers would never fail. |
+| Let the engine pass over the lane | Pings do not reach the engine. Verdicts and reasons would each need a new state. |
+| One short limit for all workers | Every busy event loop would reconnect, even with a lease of an hour. |
+| **Redirect a stream that has waited silently for half a lease** | Every library handles that already. `WorkerWatch` reads the lease from the tickets that pass. |
+
+It never acts before a ping is 150 ms overdue. So a lease under 0.5 s, or under 1.7 s at a crowded server, can still cost more than one try.
+So can a new leader whose first job goes to a worker that froze with it. Workers over HTTP send no pings, and an item that a transformer has reshaped may not show its lease.
+
 ## Numbers
 
 `faults/isolation/killed_workers_leave_nothing.py`: 100,000 Java workers, 5,000 to a process, each finished one job and was killed with a second. All 200,000 jobs left once.

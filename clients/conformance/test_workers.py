@@ -7,6 +7,7 @@ with `retryMs` if it has that; and return a string of so many `letters`, or the 
 
 import itertools
 import json
+import signal
 import subprocess
 import threading
 import time
@@ -107,7 +108,7 @@ def for_each_worker(test: Callable[["Workers", Queue], None]) -> Callable[["Work
 class Workers(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
-        _deploy("workers", 24)
+        _deploy("workers", 32)
 
     @for_each_worker
     def test_reports_results_and_errors(self, queue: Queue) -> None:
@@ -158,6 +159,20 @@ class Workers(unittest.TestCase):
         queue.start(1)
 
         self.assertEqual(queue.take("out", "value", 2), [2, 2])
+
+    @for_each_worker
+    def test_one_that_is_frozen_costs_a_job_one_try_and_works_on_later(self, queue: Queue) -> None:
+        queue.put_gated(1)
+        worker = queue.start(8, starts=1)
+        worker.send_signal(signal.SIGSTOP)
+        queue.put({})
+        time.sleep(LEASE_SECONDS * 3.5)
+        queue.gate.touch()
+        worker.send_signal(signal.SIGCONT)
+
+        with queue.cluster.reader(queue.port("failed")) as failed:
+            self.assertNotIsInstance(failed.take(0), tidelock.Completed)
+        self.assertEqual(max(queue.take("out", "value", 2)), 2)
 
     @for_each_worker
     def test_replaces_sessions_that_end(self, queue: Queue) -> None:

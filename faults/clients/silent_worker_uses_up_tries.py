@@ -4,7 +4,8 @@ only how long a dead worker's jobs wait" (docs/patterns.md). So one worker that 
 tries of jobs that no handler has seen, while another worker is idle.
 
 Two idle workers serve jobs with a lease of 3 s and three tries. One is frozen, as by a power cut or a cut link, and
-then ten jobs a second come. With --control it is killed instead, which closes its connection."""
+then ten jobs a second come. With --control it is killed instead, which closes its connection.
+With --alone there is no other worker, and one job comes at once."""
 
 import signal
 import time
@@ -21,15 +22,19 @@ worker.wait()"""
 
 
 def case() -> Verdict:
-    args = options(lease=3, concurrency=200, control=False)
+    args = options(lease=3.0, concurrency=200, control=False, alone=False)
     with Cluster(1) as c:
         ports = "(in, work, result, out, failed)"
-        c.deploy("j", f'{ports} {{ jobs<"", "{args.lease}s", 3, 1000>{ports} }}')
-        workers = [start(c, command(c, "python", SERVICE), args.concurrency) for _ in range(2)]
+        c.deploy("j", f'{ports} {{ jobs<"", "{round(args.lease * 1000)}ms", 3, 1000>{ports} }}')
+        workers = [start(c, command(c, "python", SERVICE), args.concurrency) for _ in range(1 if args.alone else 2)]
         for worker in workers:
             hear(worker)
         time.sleep(1)
         workers[0].send_signal(signal.SIGKILL if args.control else signal.SIGSTOP)
+        if args.alone:
+            c.put("j/in", "w", 1, 1).check()
+            time.sleep(3 * args.lease + 3)
+            return not (failed := c.drain("j/failed")[0]), f"the jobs that failed: {failed}"
         for number in range(1, JOBS + 1):
             time.sleep(0.1)
             c.put("j/in", "w", number, number).check()

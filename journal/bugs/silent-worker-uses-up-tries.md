@@ -1,5 +1,6 @@
-# A silent worker uses up tries (open)
+# A silent worker uses up tries
 
-- **Found by** an independent model tester: `faults/clients/silent_worker_uses_up_tries.py`. With one of two workers frozen, 12 of 100 jobs failed unseen.
-- **Cause.** Its takes stay live for 20 s, and get the same job again after each lease.
-- **Not yet tried.** Once a lease expires, the port could pass over that worker's takes until it speaks.
+- **Found by** an independent model tester of the clients. With one of two workers frozen, 12 of 100 jobs failed, and no handler had seen them.
+- **Cause.** Its takes stayed live for the 20 s of the keepalive, and got the same job again after each lease.
+- **Fix.** The server [ends such a stream](../workers.md#a-silent-worker) after half a lease.
+- **Tests.** `silent_worker_uses_up_tries`, and `test_one_that_is_frozen_costs_a_job_one_try_and_works_on_later`.

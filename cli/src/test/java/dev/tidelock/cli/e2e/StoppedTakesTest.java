@@ -80,7 +80,8 @@ class StoppedTakesTest {
         cli.ok("deploy", "examples/queue.treo", "--name", "holes");
         try (Tidelock earlier = cluster.connect()) {
             var writer = earlier.writer("holes/in");
-            var reader = earlier.reader("holes/out", SessionOptions.named("billing").keepingOutcomes());
+            var reader =
+                    earlier.reader("holes/out", SessionOptions.named("billing").keepingOutcomes());
             for (String item : List.of("1", "2")) {
                 reader.take(Duration.ZERO);
                 writer.put(Payload.json(item));

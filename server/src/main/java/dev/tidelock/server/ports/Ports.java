@@ -1,5 +1,8 @@
 package dev.tidelock.server.ports;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +29,12 @@ public final class Ports {
     /** This server may be the one that is cut off, so in the end a client must try another. */
     private static final long LONGEST_HOLD_MILLIS = 1000;
 
+    private static final int MOST_LEASES = 4096;
+
     final ClosedPortNotices closedPortNotices = new ClosedPortNotices();
+
+    private final LoadingCache<String, AtomicLong> leasesMillis =
+            CacheBuilder.newBuilder().maximumSize(MOST_LEASES).build(CacheLoader.from(() -> new AtomicLong()));
 
     private final Venue member;
     private final Directory directory;
@@ -164,6 +173,11 @@ public final class Ports {
         Runnable withdraw = leaderWatch.onLeader(shard, leader == null ? null : leader.id(), () -> held.complete(null));
         return held.completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
                 .thenRun(withdraw);
+    }
+
+    /** Where the streams of a port note the lease of the jobs that it gives. */
+    public AtomicLong leaseMillis(PortClient client) {
+        return leasesMillis.getUnchecked(client.address());
     }
 
     /** Where a client should go instead. */
