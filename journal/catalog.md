@@ -104,7 +104,7 @@ alone, and grow with no change to its command line.
 | Growth needs a command line that names others | Chosen. It costs a cluster of one a restart, which had no availability to promise. |
 
 A cluster that grew from one seed under 0.1 runs on, with a warning at each start. A lone seed with `--expect N` still founds if N - 1 servers
-with empty folders call on it while all the old ones are down; nothing tells that from a new installation.
+with empty folders call on it while all the old ones are down; nothing tells that from a new installation. The new cluster [stops when an old server returns](bugs/emptied-seed-founds-again.md).
 
 ## Founding a cluster
 

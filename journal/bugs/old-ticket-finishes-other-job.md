@@ -12,7 +12,7 @@ The libraries' workers carry their reports over to the new cluster, so no mistak
 | Skip step ids at `adopt` and `recover` too | Not built. Going back twice to one state repeats the skip. |
 | Add the time of day, times a large odd number, to the ticket's serial | Built. Engines have no random source, and this is the one input that two histories do not share. A wrong clock does no harm, unless it gives the same millisecond again. |
 
-The step ids that clients see still come again in these cases.
+The step ids that clients see were [parted later](step-ids-repeat.md).
 
 **How it was found.** By a model that had not written the code, from reading it. `KeyedTest.aTicketOfAnEarlierHistoryFinishesNoJob` fails without the fix.
 So does `faults/faithful/old_ticket_finishes_other_job.py`, on real servers.

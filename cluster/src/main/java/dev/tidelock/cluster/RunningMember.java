@@ -14,6 +14,7 @@ import dev.tidelock.cluster.control.Follower;
 import dev.tidelock.cluster.control.ForeignFolder;
 import dev.tidelock.cluster.control.LevelGuard;
 import dev.tidelock.cluster.control.Quarantine;
+import dev.tidelock.cluster.control.RivalWatch;
 import dev.tidelock.cluster.control.StartCheck;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.load.Meter;
@@ -121,6 +122,7 @@ final class RunningMember implements Member {
 
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
+        RivalWatch.start(config, transport, view, calls, leaderCalls);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders, newestLevel);
         Tally tally = new Tally();
         copies = new Copies(

@@ -1,12 +1,14 @@
 package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,5 +88,46 @@ class LoneSeedTest {
             cluster.awaitWhole();
             assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
         }
+    }
+
+    @Test
+    void aClusterThatAnEmptiedSeedFoundedStopsWhenAnOldServerReturns() throws IOException {
+        try (TestCluster cluster = foundTwice()) {
+            assertThatThrownBy(() -> cluster.deploy("queue", QUEUE)).hasMessageContaining("by mistake");
+
+            for (String server : List.of("a1", "d1", "e1")) {
+                cluster.crash(server);
+                cluster.wipe(server);
+            }
+            cluster.start("a1");
+            cluster.awaitWhole();
+            assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
+        }
+    }
+
+    @Test
+    void anOperatorMayKeepTheSecondCluster() throws IOException {
+        try (TestCluster cluster = foundTwice()) {
+            Backups.recoverAll(cluster);
+            Waiting.sleep(LONGER_THAN_A_START);
+            cluster.deploy("queue", QUEUE);
+            assertThat(new TestClient(cluster, "queue", "in").put(8)).isEqualTo(TestClient.COMPLETED);
+        }
+    }
+
+    private TestCluster foundTwice() throws IOException {
+        TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1");
+        cluster.reconfigure(3, "a1");
+        cluster.start("a1", "b1", "c1");
+        cluster.awaitWhole();
+        cluster.deploy("queue", QUEUE);
+        assertThat(new TestClient(cluster, "queue", "in").put(7)).isEqualTo(TestClient.COMPLETED);
+        cluster.crash("a1", "b1", "c1");
+        cluster.wipe("a1");
+        cluster.start("a1", "d1", "e1");
+        cluster.awaitWhole();
+        cluster.start("b1", "c1");
+        Backups.awaitStop(cluster, 0, "by mistake");
+        return cluster;
     }
 }

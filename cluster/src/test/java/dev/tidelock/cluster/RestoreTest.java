@@ -10,6 +10,7 @@ import static dev.tidelock.cluster.Backups.take;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
@@ -120,6 +121,8 @@ class RestoreTest {
 
             awaitStop(cluster, 0, "server d1 has seen changes");
             assertThatThrownBy(() -> cluster.deploy("parcels", QUEUE)).hasMessageContaining("`recover`");
+            assertThatThrownBy(() -> cluster.admin().backups().capture(new Backup()))
+                    .hasMessageContaining("`recover`");
             cluster.crash("a1", "b1", "c1", "d1");
             cluster.start(SERVERS);
             awaitStop(cluster, 0, "server d1 has seen changes");

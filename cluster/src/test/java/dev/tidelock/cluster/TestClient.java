@@ -27,6 +27,9 @@ final class TestClient {
     private final String port;
     private long seq;
 
+    /** Of the last operation that completed. */
+    long step;
+
     TestClient(TestCluster cluster, String connector, String port) {
         this.cluster = cluster;
         this.connector = connector;
@@ -100,11 +103,14 @@ final class TestClient {
         Waiting.done(listener.answer, ATTEMPT);
         withdraw.run();
         leader.submit(0, _ -> session.join().close());
-        return listener.answer.getNow(Optional.empty());
+        Optional<String> answer = listener.answer.getNow(Optional.empty());
+        step = listener.step;
+        return answer;
     }
 
     private static final class Listener implements Caller {
         final CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
+        long step;
 
         /** It takes in only its first answer. */
         @Override
@@ -121,6 +127,7 @@ final class TestClient {
 
         @Override
         public void completed(long seq, long step, boolean negotiated, @Nullable Value value) {
+            this.step = step;
             answer.complete(Optional.of(value == null ? COMPLETED : value.toString()));
         }
 

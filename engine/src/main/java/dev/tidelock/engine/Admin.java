@@ -123,6 +123,12 @@ public interface Admin {
      */
     void checkWithNeighbours(IntPredicate mayAnswer, Runnable passed);
 
+    /** Leaves out that share of the unused step ids, which another history may have given. The next step saves this. */
+    void skipStepIds(double share);
+
+    /** Runs {@code saved} once no later leader can give a step id that this one has skipped. */
+    void saveStepIds(Runnable saved);
+
     Mover mover();
 
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */

@@ -67,6 +67,9 @@ public interface Host {
         return false;
     }
 
+    /** Asks for another engine in a later term, since neighbours remember this one's from a history that the shard has lost. */
+    default void giveUpTerm() {}
+
     /** Whether any server that has a copy of the shard seems to be out of reach. */
     default boolean missesCopyOf(int shard) {
         return true;

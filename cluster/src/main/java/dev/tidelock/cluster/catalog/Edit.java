@@ -124,6 +124,14 @@ public final class Edit {
         deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
     }
 
+    /** Takes those of a backup's settings that are about neither its servers nor its history. */
+    public void restoreSettings(Catalog backup) {
+        ForgottenNames.restore(this, backup);
+        if (!backup.balancing()) {
+            setBalancing(false);
+        }
+    }
+
     public void raiseLevel(int level) {
         if (level > base.level()) {
             set(Catalog.LEVEL, Integer.toString(level));
@@ -158,6 +166,11 @@ public final class Edit {
         if (recovery > base.history().resumedAt(shard)) {
             set(History.RESUMED + shard, Long.toString(recovery));
         }
+    }
+
+    /** See {@link History#knowsOf}. */
+    public void noteRival(String otherClusterId) {
+        set(History.RIVAL + otherClusterId, Long.toString(version));
     }
 
     /** See {@link Catalog#whyStopped}. */

@@ -2,9 +2,15 @@ package dev.tidelock.cluster.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The undeployed names whose clients' marks an operator has erased. Nothing would keep their old requests from firing again, so
@@ -34,6 +40,22 @@ public final class ForgottenNames {
                             + " were forgotten, so their old requests could fire again; choose another name, or accept that with --reuse");
         }
         edit.set(key(name), row.replace(entry(name), ""));
+    }
+
+    /** Adds a backup's names to the cluster's own. One that runs in the backup counts as forgotten no longer. */
+    static void restore(Edit edit, Catalog backup) {
+        Map<String, Set<String>> rows = new HashMap<>();
+        Stream.of(edit.base(), backup)
+                .flatMap(catalog -> catalog.settings()
+                        .startingAt(SETTING)
+                        .takeWhile(row -> row.getKey().startsWith(SETTING)))
+                .forEach(row -> Splitter.fixedLength(entry("").length())
+                        .omitEmptyStrings()
+                        .split(row.getValue().value())
+                        .forEach(rows.computeIfAbsent(row.getKey(), _ -> new TreeSet<>())::add));
+        backup.connectors()
+                .forEach(name -> rows.getOrDefault(key(name), new TreeSet<>()).remove(entry(name)));
+        rows.forEach((key, entries) -> edit.set(key, String.join("", entries)));
     }
 
     private static String row(Catalog catalog, String name) {

@@ -34,6 +34,9 @@ public final class History {
     /** The setting with the ids that the cluster had before it was adopted, oldest first and with spaces between. */
     static final String FORMER_IDS = "former-ids";
 
+    /** With the id of another cluster, the setting that says that it has stopped this catalog once. */
+    static final String RIVAL = "rival-";
+
     private final Catalog catalog;
 
     /** For each version that a mark followed, that mark. */
@@ -99,10 +102,20 @@ public final class History {
         return number(RESUMED + shard);
     }
 
+    /** The version at which the cluster was last adopted or its catalog recovered, or 0. */
+    public long forkedAt() {
+        return catalog.settings().stamp(FORMER_IDS);
+    }
+
     /** Every id that the cluster has had, oldest first. */
     public List<String> clusterIds() {
         String former = Objects.requireNonNullElse(catalog.settings().get(FORMER_IDS), "");
         return Splitter.on(' ').omitEmptyStrings().splitToList(former + " " + catalog.clusterId());
+    }
+
+    /** Whether the cluster has had that id, or has been stopped for meeting a server with it. */
+    public boolean knowsOf(String clusterId) {
+        return clusterIds().contains(clusterId) || number(RIVAL + clusterId) > 0;
     }
 
     private long number(String setting) {

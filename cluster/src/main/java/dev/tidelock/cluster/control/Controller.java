@@ -156,6 +156,10 @@ public final class Controller implements Copy.CatalogDuty {
             new Mending(term.writer(), term.deployer(), calls, leaders).mend(request);
             return true;
         });
+        serve(RivalWatch.REPORT, (term, stranger) -> {
+            term.writer().updateEvenIfStopped(edit -> RivalWatch.stopIfNews(edit, stranger));
+            return true;
+        });
         serve(RECOVER, (term, _) -> {
             term.rollbacks().recover();
             return true;

@@ -128,6 +128,7 @@ public final class Restores {
             List<Deployment> rows = backup.deployments();
             writer.update(edit -> {
                 rows.forEach(edit::replace);
+                edit.restoreSettings(backup.catalog());
                 edit.put(new RestoreMark(request.id(), Stage.OVER));
             });
             LOG.info("The restore has finished");

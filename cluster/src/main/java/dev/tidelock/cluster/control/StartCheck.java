@@ -58,7 +58,10 @@ public final class StartCheck {
             Set<Integer> shards = Set.copyOf(Sets.filter(copies.held(), this::isCleared));
             return new Standing(view.get().version(), shards);
         });
-        calls.serve(CLEAR, cleared::add);
+        calls.serve(CLEAR, shard -> {
+            copies.require(shard).noteFork();
+            return cleared.add(shard);
+        });
         var _ = calls.background(() -> {
             do {
                 askAround();

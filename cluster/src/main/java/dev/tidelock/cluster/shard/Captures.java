@@ -162,10 +162,17 @@ public final class Captures {
         return true;
     }
 
+    /** A state that may have been rolled back is not saved, since a restore would hide that. */
     private Copy led(int shard) {
         Copy copy = copies.get(shard);
-        if (copy == null || !self.equals(copy.leader()) || (shard != Shard.CATALOG && copy.host() == null)) {
+        if (copy == null || !self.equals(copy.leader()) || (shard != Shard.CATALOG && copy.openHost() == null)) {
             throw Waiting.unavailable("server " + self + " does not lead " + Shard.label(shard));
+        }
+        CatalogMachine catalog = copy.catalog();
+        String stopped = catalog == null ? null : catalog.catalog().whyStopped();
+        if (stopped != null) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED, "the catalog waits for " + CopyReport.operator(stopped));
         }
         return copy;
     }

@@ -100,7 +100,7 @@ public final class Copies {
         return copy != null && copy.started() ? copy : null;
     }
 
-    Copy require(int shard) {
+    public Copy require(int shard) {
         Copy copy = get(shard);
         if (copy == null) {
             throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));

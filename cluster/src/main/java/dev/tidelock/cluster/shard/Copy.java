@@ -89,6 +89,7 @@ public final class Copy implements LocalCopy {
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
     private final Standby standby = new Standby();
+    private final Renumbering renumbering = new Renumbering();
     private final Feeds feeds = new Feeds(this::position);
     private volatile @Nullable EngineHost host;
     private volatile boolean leading;
@@ -282,6 +283,11 @@ public final class Copy implements LocalCopy {
                     .uncaughtExceptionHandler((_, e) -> LOG.warn("Could not warm up shard {}", shard, e))
                     .start(data::warmUp);
         }
+    }
+
+    /** See {@link Renumbering#noteFork}. */
+    public void noteFork() {
+        renumbering.noteFork(context.view().get());
     }
 
     /** On a leader, starts or stops serving, as the view now demands. Any thread may call, and the steward's does now and then. */
@@ -497,6 +503,7 @@ public final class Copy implements LocalCopy {
             EngineHost next =
                     new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
             this.restartTerm = restartTerm;
+            renumbering.noteNewEngine();
             waiting = next;
             reviewService();
         }
@@ -516,12 +523,12 @@ public final class Copy implements LocalCopy {
             if (whyStopped(holdings, catalog) != null) {
                 if (leader.equals(host)) {
                     // A new engine needs a new term, whose leader then waits.
-                    broke(leader);
-                    leader.end();
+                    giveUpTerm(leader);
                 }
             } else if (Losses.knownToCatalog(shard, holdings, catalog).isPresent()) {
                 stopIfStillMissed(leader, catalog);
             } else {
+                renumbering.review(leader, holdings, catalog);
                 Strays.review(leader, holdings, catalog);
                 context.recoveries().record(leader, holdings, catalog);
                 boolean unchecked = !Recoveries.isChecked(holdings, restartTerm);
@@ -615,6 +622,12 @@ public final class Copy implements LocalCopy {
                 broken = true;
                 context.leaders().deposed(shard);
             }
+        }
+
+        @Override
+        public void giveUpTerm(EngineHost leader) {
+            broke(leader);
+            leader.end();
         }
 
         @Override

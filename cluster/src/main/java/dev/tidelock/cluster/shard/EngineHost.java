@@ -62,6 +62,9 @@ public final class EngineHost implements Leadership {
             return ChunkIo.NONE;
         }
 
+        /** See {@link Host#giveUpTerm}. */
+        default void giveUpTerm(EngineHost host) {}
+
         /** The engine has thrown. It runs no more, so this copy must give up the lead. */
         void broke(EngineHost host);
     }
@@ -379,6 +382,12 @@ public final class EngineHost implements Leadership {
         @Override
         public void runAside(long deployment, Job job) {
             jobs.start(deployment, job);
+        }
+
+        @Override
+        public void giveUpTerm() {
+            LOG.info("Shard {} needs a new term, since a neighbour remembers later ones than it has kept", shard);
+            surroundings.giveUpTerm(EngineHost.this);
         }
 
         @Override

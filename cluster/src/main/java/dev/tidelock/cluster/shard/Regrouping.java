@@ -49,7 +49,9 @@ public final class Regrouping {
             if (force.shard() == Shard.CATALOG) {
                 view.doubt();
             }
-            Waiting.result(copies.require(force.shard()).group().forceMembers(force.survivors()));
+            Copy copy = copies.require(force.shard());
+            copy.noteFork();
+            Waiting.result(copy.group().forceMembers(force.survivors()));
             return true;
         });
     }

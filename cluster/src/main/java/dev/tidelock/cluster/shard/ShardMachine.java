@@ -64,6 +64,11 @@ final class ShardMachine implements StateMachine {
 
     /** The parts, and the version of the catalog at which each connector last took an order, at one moment. */
     record Holdings(List<StoredPart> parts, Map<String, Long> fences) {
+        /** See {@link ShardMachine#loadedStamp}. */
+        long loadedStamp() {
+            return fence(WHOLE_SHARD);
+        }
+
         long fence(String connector) {
             return fences.getOrDefault(connector, 0L);
         }

@@ -90,8 +90,8 @@ public final class Coordinator {
         this.topology = topology;
         this.relay = relay;
         this.goOn = region::schedule;
-        this.decisions = new Decisions(region, topology, relay, () -> pausing);
         this.earlyVotes = new EarlyVotes(region, relay);
+        this.decisions = new Decisions(region, topology, relay, earlyVotes, () -> pausing);
         this.looks = new SecondLooks(region, topology, relay);
         this.context = region.context;
         this.precedence = new Precedence(context);
@@ -245,6 +245,7 @@ public final class Coordinator {
 
     /** A participant in doubt asks what became of a round. */
     void answer(RoundId id, List<Integer> route) {
+        noteRemembered(id);
         if (!mayYetCommit(id)) {
             decisions.answer(id, route);
         }
@@ -252,6 +253,7 @@ public final class Coordinator {
 
     /** Answers a participant's new leader, and gives up the rounds that count on a vote which it will never hear of. */
     void returnCopies(RoundId mark, long participantTerm, List<Integer> routeBack) {
+        noteRemembered(mark);
         if (mark.term() <= region.part.self.term()) {
             earlyVotes.fence(routeBack.getLast(), participantTerm);
             undecided.values().forEach(this::dropFencedVotes);
@@ -587,6 +589,12 @@ public final class Coordinator {
             if (!piece.votes.isPassedOver()) {
                 piece.ends.forEach(LiveEnd::changed);
             }
+        }
+    }
+
+    private void noteRemembered(RoundId id) {
+        if (!isOwn(id) || !context.hasBegun(id.number())) {
+            region.part.noteOtherLeader(id.term());
         }
     }
 

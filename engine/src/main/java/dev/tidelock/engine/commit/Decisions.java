@@ -40,11 +40,13 @@ final class Decisions {
     private final Context context;
     private final Topology topology;
     private final Relay relay;
+    private final EarlyVotes earlyVotes;
     private final BooleanSupplier roundComesSoon;
     private final Map<RoundId, Kept> kept = new LinkedHashMap<>();
     private final Chore repeat;
 
-    Decisions(Region region, Topology topology, Relay relay, BooleanSupplier roundComesSoon) {
+    Decisions(Region region, Topology topology, Relay relay, EarlyVotes earlyVotes, BooleanSupplier roundComesSoon) {
+        this.earlyVotes = earlyVotes;
         this.region = region;
         this.topology = topology;
         this.relay = relay;
@@ -114,7 +116,9 @@ final class Decisions {
 
     private void tell(RoundId round, List<Integer> route, int prefix) {
         relay.send(
-                Wire.notice(Messages.Notice.Kind.DECISION, round, route, prefix).build(),
+                Wire.notice(Messages.Notice.Kind.DECISION, round, route, prefix)
+                        .setParticipantTerm(prefix == 0 ? earlyVotes.fenceOf(route.getLast()) : 0)
+                        .build(),
                 roundComesSoon.getAsBoolean());
     }
 }

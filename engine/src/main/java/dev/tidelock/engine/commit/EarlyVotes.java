@@ -38,7 +38,12 @@ final class EarlyVotes {
 
     /** Whether the participant's successor has been told all that it is bound by. */
     boolean isFenced(int shard, long participantTerm) {
-        return participantTerm < fences.getOrDefault(shard, 0L);
+        return participantTerm < fenceOf(shard);
+    }
+
+    /** The participant's least term whose early votes count. */
+    long fenceOf(int shard) {
+        return fences.getOrDefault(shard, 0L);
     }
 
     /** To be called after the round's commit is written, so that both are in one record. */

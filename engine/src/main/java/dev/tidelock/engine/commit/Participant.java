@@ -123,6 +123,10 @@ final class Participant {
             List<Messages.Item> items,
             boolean votesLast) {
         if (!region.part.store.isAboveMark(round)) {
+            // The question tells a coordinator whose shard has gone back how far it had come.
+            relay.askCoordinator(
+                    Wire.notice(Messages.Notice.Kind.QUESTION, requireNonNull(region.part.store.mark(round))),
+                    wanted.getRouteList());
             return;
         }
         Prepared share = new Prepared(new Effect.Prepare(round, List.copyOf(wanted.getRouteList()), List.of()), region);
@@ -232,7 +236,11 @@ final class Participant {
         }
     }
 
-    void decided(RoundId round, int prefix, List<Integer> routeBack) {
+    /** @param fence see {@link EarlyVotes#fenceOf} */
+    void decided(RoundId round, int prefix, long fence, List<Integer> routeBack) {
+        if (fence > region.part.self.term()) {
+            region.part.noteOtherLeader(fence);
+        }
         Prepared share = inDoubt.get(round);
         delayedShares.decided(round);
         if (share == null) {

@@ -88,6 +88,13 @@ public final class LivePart {
         return store.part().deployment();
     }
 
+    /** A neighbour remembers that term of another leader of this part. See {@link Context#passTerm}. */
+    public void noteOtherLeader(long term) {
+        if (term >= self.term() && term >> Integer.SIZE == self.term() >> Integer.SIZE) {
+            context.passTerm(term - self.term());
+        }
+    }
+
     public boolean isRunning() {
         return store.stage() == Stage.RUNNING && !removed;
     }

@@ -2,6 +2,7 @@ package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
@@ -13,8 +14,12 @@ import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,13 @@ final class Repeats implements Caller {
     private static final int MOST_QUEUED = 4 * Limits.OPERATIONS_PER_CLIENT;
     private static final long CONGESTED_MILLIS = 5;
     private static final long RETRY_MILLIS = 100;
+
+    // Of the items that are read at once from chunks that take turns.
+    private static final int MOST_PICKED = 4096;
+    private static final long MOST_PICKED_BYTES = 1 << 20;
+
+    /** An item's size is known only as its chunk's mean, so this bounds the heap. */
+    private static final int MOST_PICKED_CHUNKS = 16;
 
     /** What a session does about a repeat with another value. */
     interface Conflict {
@@ -195,6 +207,9 @@ final class Repeats implements Caller {
         /** Those from {@link #seq} on that have been looked up. While it waits it keeps only the first, so that each read is progress. */
         private List<Effect> found = List.of();
 
+        /** Empty except while a read is being answered. */
+        private Map<ChunkIo.Place, Value> picked = Map.of();
+
         Run(Ledger ledger, long seq, long fingerprint, Conflict conflict) {
             this.ledger = ledger;
             this.seq = seq;
@@ -235,20 +250,71 @@ final class Repeats implements Caller {
         }
 
         private boolean tellFound() {
-            for (Effect outcome : found.subList(0, (int) Math.min(found.size(), lastSeq - seq + 1))) {
-                if (outcome instanceof Effect.TakeSealed take) {
-                    List<Value> items = itemsOf(take.chunk());
-                    if (items == null) {
+            List<Effect> due = found.subList(0, (int) Math.min(found.size(), lastSeq - seq + 1));
+            for (int next = 0; next < due.size(); next++) {
+                if (due.get(next) instanceof Effect.TakeSealed take) {
+                    List<Value> items = context.chunks.get(take.chunk());
+                    Value item = items == null ? picked.get(placeOf(take)) : items.get(take.index());
+                    if (item == null) {
+                        List<Effect> rest = due.subList(next, due.size());
                         found = List.of(take);
+                        read(failed -> readItems(placesAhead(rest), failed));
                         return false;
                     }
-                    answer(new Effect.Use(0, 0, take.step(), 0, items.get(take.index()), null));
+                    answer(new Effect.Use(0, 0, take.step(), 0, item, null));
                 } else {
-                    answer((Effect.Use) outcome);
+                    answer((Effect.Use) due.get(next));
                 }
             }
             found = List.of();
             return true;
+        }
+
+        private static ChunkIo.Place placeOf(Effect.TakeSealed take) {
+            return new ChunkIo.Place(take.chunk(), take.index());
+        }
+
+        /** Of the next items, as far as {@code known}, which begins at {@link #seq}, and the heap tell. */
+        private List<ChunkIo.Place> placesAhead(List<Effect> known) {
+            List<ChunkIo.Place> places = new ArrayList<>();
+            long bytes = 0;
+            Set<Chunk> chunks = new HashSet<>();
+            for (int ahead = 0; ahead < MOST_PICKED && seq + ahead <= lastSeq && bytes < MOST_PICKED_BYTES; ahead++) {
+                Effect outcome = ahead < known.size() ? known.get(ahead) : ledger.find(seq + ahead);
+                if (outcome instanceof Effect.AppendOutcomes) {
+                    break;
+                }
+                if (outcome instanceof Effect.TakeSealed take) {
+                    if (chunks.add(take.chunk()) && chunks.size() > MOST_PICKED_CHUNKS) {
+                        break;
+                    }
+                    places.add(placeOf(take));
+                    bytes += take.chunk().itemBytes() / take.chunk().count();
+                }
+            }
+            return places;
+        }
+
+        /** Takes from merged backlogs return to a chunk after others, which would have pushed it out of the cache. */
+        private void readItems(List<ChunkIo.Place> places, Runnable failed) {
+            Chunk first = places.getFirst().chunk();
+            if (places.stream()
+                            .dropWhile(place -> place.chunk().equals(first))
+                            .map(ChunkIo.Place::chunk)
+                            .distinct()
+                            .count()
+                    < 2) {
+                context.chunks.load(first, Repeats.this::tellQueued, failed);
+                return;
+            }
+            context.chunks.pick(
+                    places,
+                    items -> {
+                        picked = items;
+                        tellQueued();
+                        picked = Map.of();
+                    },
+                    failed);
         }
 
         private void answer(Effect.Use outcome) {
@@ -262,16 +328,23 @@ final class Repeats implements Caller {
         /** Null if they are not at hand, and then it is asked again. */
         private @Nullable List<Value> itemsOf(Chunk chunk) {
             List<Value> items = context.chunks.get(chunk);
-            if (items == null && caller.isCongested()) {
-                context.timers.afterMillis(CONGESTED_MILLIS).accept(Repeats.this::tellQueued);
-            } else if (items == null) {
-                readFailed = false;
-                context.chunks.load(chunk, Repeats.this::tellQueued, () -> {
-                    readFailed = true;
-                    context.timers.afterMillis(RETRY_MILLIS).accept(Repeats.this::tellQueued);
-                });
+            if (items == null) {
+                read(failed -> context.chunks.load(chunk, Repeats.this::tellQueued, failed));
             }
             return items;
+        }
+
+        /** @param start is given what to run if the read fails */
+        private void read(Consumer<Runnable> start) {
+            if (caller.isCongested()) {
+                context.timers.afterMillis(CONGESTED_MILLIS).accept(Repeats.this::tellQueued);
+                return;
+            }
+            readFailed = false;
+            start.accept(() -> {
+                readFailed = true;
+                context.timers.afterMillis(RETRY_MILLIS).accept(Repeats.this::tellQueued);
+            });
         }
     }
 }

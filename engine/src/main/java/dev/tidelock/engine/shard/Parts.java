@@ -195,6 +195,17 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void skipStepIds(double share) {
+        context.journal.skipStepIds(share);
+    }
+
+    @Override
+    public void saveStepIds(Runnable saved) {
+        var _ = context.journal.newStepId(false);
+        context.afterCommit(saved);
+    }
+
+    @Override
     public void checkWithNeighbours(IntPredicate mayAnswer, Runnable passed) {
         if (alive().stream().anyMatch(part -> part.isInDoubt(mayAnswer))) {
             context.timers.after(CHECK_EVERY_NANOS, () -> checkWithNeighbours(mayAnswer, passed));

@@ -1,12 +1,18 @@
 package dev.tidelock.engine.turn;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +25,10 @@ public final class ChunkCache {
 
     private static final long KEPT_MILLIS = 1000;
 
-    private record Read(Chunk chunk, Runnable loaded, Runnable failed) {}
+    /** Returns false if there is nothing left to read. Otherwise it goes on with {@link #readNext} once it is answered. */
+    private interface Read {
+        boolean start();
+    }
 
     private final Context context;
     private final SequencedMap<Chunk, List<Value>> leastRecentFirst = new LinkedHashMap<>(KEPT, 1, true);
@@ -38,35 +47,71 @@ public final class ChunkCache {
 
     /** For a chunk that {@link #get} lacks. It has it while {@code loaded} runs, which is never within this call. */
     public void load(Chunk chunk, Runnable loaded, Runnable failed) {
-        reads.add(new Read(chunk, loaded, failed));
+        enqueue(() -> {
+            if (leastRecentFirst.containsKey(chunk)) {
+                loaded.run();
+                return false;
+            }
+            context.host
+                    .chunks()
+                    .read(
+                            chunk,
+                            items -> {
+                                keep(chunk, items);
+                                finish(loaded);
+                            },
+                            () -> finish(failed));
+            return true;
+        });
+    }
+
+    /** For items of more chunks than are kept. It reads each chunk once, and keeps nothing. */
+    public void pick(List<ChunkIo.Place> places, Consumer<Map<ChunkIo.Place, Value>> picked, Runnable failed) {
+        List<ChunkIo.Place> byChunk =
+                Multimaps.index(places, ChunkIo.Place::chunk).values().asList();
+        enqueue(() -> {
+            context.host
+                    .chunks()
+                    .readItems(
+                            byChunk,
+                            items -> {
+                                Map<ChunkIo.Place, Value> found = new HashMap<>();
+                                Streams.forEachPair(byChunk.stream(), items.stream(), found::put);
+                                finish(() -> picked.accept(found));
+                            },
+                            () -> finish(failed));
+            return true;
+        });
+    }
+
+    private void enqueue(Read read) {
+        reads.add(read);
         if (!reading) {
             readNext();
         }
     }
 
-    private void readNext() {
-        reading = true;
-        while (!reads.isEmpty() && leastRecentFirst.containsKey(reads.element().chunk())) {
-            reads.remove().loaded().run();
-        }
-        reading = !reads.isEmpty();
-        if (reading) {
-            context.host.chunks().read(reads.element().chunk(), this::keep, this::giveUp);
-        }
+    private void finish(Runnable answer) {
+        answer.run();
+        readNext();
     }
 
-    private void keep(List<Value> items) {
+    private void readNext() {
+        reading = true;
+        while (!reads.isEmpty()) {
+            if (reads.remove().start()) {
+                return;
+            }
+        }
+        reading = false;
+    }
+
+    private void keep(Chunk chunk, List<Value> items) {
         context.count(Counter.CHUNKS_LOADED);
-        leastRecentFirst.put(reads.element().chunk(), items);
+        leastRecentFirst.put(chunk, items);
         if (leastRecentFirst.size() > KEPT) {
             leastRecentFirst.pollFirstEntry();
         }
         expire.schedule();
-        readNext();
-    }
-
-    private void giveUp() {
-        reads.remove().failed().run();
-        readNext();
     }
 }

@@ -98,6 +98,21 @@ public final class Context {
         return term;
     }
 
+    /**
+     * A neighbour remembers a term of this shard that is so far ahead. If that is a successor's, this leader commits nothing
+     * more. Otherwise it is of a history that was lost, and the neighbour will heed only later ones.
+     */
+    public void passTerm(long aheadBy) {
+        if (journal.skipTerms(aheadBy + 1)) {
+            afterCommit(() -> host.giveUpTerm());
+        }
+    }
+
+    /** Whether this leader has begun a round with that number. */
+    public boolean hasBegun(long round) {
+        return round <= rounds;
+    }
+
     public void advanceTo(long nanos) {
         nowNanos = nanos;
         if (untimedCutNanos.isPresent()) {

@@ -30,6 +30,7 @@ public final class Journal {
     private final RecordWriter record = new RecordWriter();
     private List<Effect> effects = new ArrayList<>();
     private @Nullable PartStore selected;
+    private final long skippedTerms;
     private long nextStep;
 
     /** The last record that has reserved step ids. */
@@ -39,6 +40,7 @@ public final class Journal {
         this.openRecord = openRecord;
         this.store = store;
         this.nextStep = store.stepLimit();
+        this.skippedTerms = store.skippedTerms();
     }
 
     public static boolean isNegotiated(long stepId) {
@@ -59,6 +61,20 @@ public final class Journal {
             reservingRecord = openRecord.getAsLong();
         }
         return ((((long) store.shard() << Store.STEP_NUMBER_BITS) | first) << 1) | (negotiated ? 1 : 0);
+    }
+
+    /** See {@link dev.tidelock.engine.Admin#skipStepIds}. */
+    public void skipStepIds(double share) {
+        nextStep += (long) (share * ((1L << Store.STEP_NUMBER_BITS) - nextStep));
+    }
+
+    /** Raises the terms of later leaders by so many. Returns false if this leader has done that already. */
+    boolean skipTerms(long count) {
+        boolean further = skippedTerms + count > store.skippedTerms();
+        if (further) {
+            write(new Effect.SkipTerms(skippedTerms + count));
+        }
+        return further;
     }
 
     public PartStore install(Part part) {

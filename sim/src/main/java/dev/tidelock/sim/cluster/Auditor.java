@@ -94,6 +94,7 @@ final class Auditor {
                     lossyWays().add(install.part());
                 }
                 case Effect.ReserveSteps _ -> {}
+                case Effect.SkipTerms _ -> throw new IllegalStateException("a shard takes its terms for lost");
                 default -> {
                     PartStore part = store.part(deployment);
                     if (left.contains(part)) {

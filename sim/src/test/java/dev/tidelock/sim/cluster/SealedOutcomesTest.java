@@ -3,13 +3,17 @@ package dev.tidelock.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +105,31 @@ class SealedOutcomesTest {
         assertThat(out.taken).isEqualTo(ITEMS);
         assertThat(disk.cluster.loggedBytes() - loggedBytes).isLessThan(loggedBytes / 8);
         assertThat(disk.cluster.count("outcome_chunks_sealed")).isEqualTo(sealed);
+    }
+
+    @Test
+    void repeatsFromMergedBacklogsDoNotReadAChunkEach() {
+        var reads = new AtomicInteger();
+        SmallChunks disk =
+                new SmallChunks(
+                        "(a, b, c, out) { fifo<1000>(a, x) fifo<1000>(b, x) fifo<1000>(c, x) sync(x, out) }",
+                        "a=0 b=0 c=0 x=0 out=0") {
+                    @Override
+                    public void read(Chunk chunk, Consumer<List<Value>> loaded, Runnable failed) {
+                        reads.incrementAndGet();
+                        super.read(chunk, loaded, failed);
+                    }
+                };
+        Stream.of("a", "b", "c").forEach(port -> ITEMS.forEach(disk.cluster.open(port)::put));
+        disk.run(500);
+        Service first = takeAll(disk.cluster.open("out"));
+        disk.run(1000);
+
+        reads.set(0);
+        Service again = takeAll(disk.cluster.open("out"));
+        disk.run(2000);
+        assertThat(again.taken).hasSameSizeAs(ITEMS).isEqualTo(first.taken);
+        assertThat(reads).hasValueLessThan(ITEMS.size() / 4);
     }
 
     private static SmallChunks hoard(String definition) {
