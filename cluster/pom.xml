@@ -44,4 +44,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- A build that compiles no tests makes no jar of them. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.tidelock</groupId>
+          <artifactId>tidelock-net</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -56,7 +56,7 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- The tests of replication use the proxy and the waiting. -->
+      <!-- Other modules' tests use the proxy, the waiting and the check for bugs. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

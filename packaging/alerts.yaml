@@ -36,6 +36,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "An engine on {{ $labels.instance }} stopped at a bug. The server's log has the cause."
+      - alert: TidelockMetBug
+        expr: tidelock_bugs_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has met an unexpected exception. Its log has the cause."
       - alert: TidelockDiskFillsUp
         expr: predict_linear(tidelock_disk_free_bytes[30m], 4 * 3600) < tidelock_disk_reserve_bytes
         for: 15m

@@ -127,11 +127,12 @@ class Cluster:
             await asyncio.sleep(0.2)
 
     async def require_intact(self, but: Collection[str] = ()) -> None:
-        """No server has died unasked, which the next `up` would hide, and no engine has broken an invariant."""
+        """No server has died unasked, which the next `up` would hide, or met an unexpected exception."""
         if dead := set(self.servers()) - await self._running() - set(but):
             raise Stuck(f"{sorted(dead)} stopped by themselves")
-        if failures := (await self.counts(["engine_failures"])).total():
-            raise Stuck(f"engines have failed {failures} times; see the servers' logs")
+        for name, entry in self.servers().items():
+            if b"This is a bug" in Path(entry["log"]).read_bytes():
+                raise Stuck(f"{name} has met an unexpected exception; see {entry['log']}")
 
     def write(self, name: str, text: str) -> str:
         path = self.folder / "connectors" / name

@@ -85,7 +85,10 @@ class Cluster:
         logs.mkdir(parents=True, exist_ok=True)
         for log in self.folder.glob("*.log"):
             shutil.copy(log, logs / f"{log.stem}-of-{len(self.ports)}-at-{self._host}.log")
+        failed = [log.stem for log in self.folder.glob("*.log") if b"This is a bug" in log.read_bytes()]
         shutil.rmtree(self.folder)
+        if failed:
+            raise AssertionError(f"{failed} met unexpected exceptions; the logs are in {logs}")
 
     def address(self, server: str) -> str:
         return f"127.0.0.1:{self.ports[server]}"

@@ -7,7 +7,8 @@
 **Fix.** Only a client's `done` or an operator's `--forget` ends an outcome. `Stocks.discard` is gone, and the stage that ends rounds, which already emptied the buffers, serves both cases.
 Counting the takes as dropped was the other option, and would have kept the loss.
 
-**Cost.** The kept takes hold their room until `done` or `--forget`. No format changed. The old stage and order are still understood, since 0.4.0 records and sends them.
+**Cost.** The kept takes hold their room until `done` or `--forget`. No format changed. The old order is still understood, since 0.4.0 sends it.
+A first version stopped recording the stage, which left `force_says_nothing_dropped` without the moment for its kill.
 During an upgrade the bug remains while 0.4.0 leads both the catalog and the shard.
 
 **How it was found.** By an independent model tester of changes. `DeployTest.aForcedUndeployKeepsTheOutcomesOfTakes` and `faults/exactly_once/force_erases_kept_takes.py` show it.

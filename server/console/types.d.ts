@@ -19,6 +19,7 @@ interface ServerStatus {
   http: string;
   up: boolean;
   state: string;
+  bugs?: { count: number; latest: string } | null;
 }
 
 interface ShardStatus {

@@ -24,6 +24,10 @@ export function health(status) {
   if (status.underReplicated > 0) {
     return { level: "warn", text: `${counted(status.underReplicated, "shard")} catching up` };
   }
+  const failed = status.servers.find((server) => server.bugs);
+  if (failed) {
+    return { level: "warn", text: `Server ${failed.id} has met a bug` };
+  }
   const troubled = status.connectors.filter((connector) => connector.problems.length > 0).length;
   if (troubled > 0) {
     return { level: "warn", text: `${counted(troubled, "connector")} with a problem` };

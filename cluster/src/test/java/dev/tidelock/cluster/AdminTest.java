@@ -9,9 +9,11 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
+import dev.tidelock.net.NoBugs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -257,6 +260,7 @@ class AdminTest {
     }
 
     @Test
+    @Tag(NoBugs.PLANTS_ONE)
     void aTaskThatThrowsEndsTheTermAndAnotherCopyTakesOver(@TempDir Path directory) {
         try (TestCluster own = TestCluster.start(directory, "a1", "b1", "c1");
                 Traffic traffic = Traffic.acrossSites(own)) {
@@ -277,6 +281,11 @@ class AdminTest {
                     .filteredOn(reading -> reading.name().equals("engine_failures"))
                     .extracting(Reading::value)
                     .containsExactly(1.0);
+            assertThat(own.status().servers().getFirst().bugs())
+                    .extracting(Status.BugsMet::latest)
+                    .asString()
+                    .contains("broke an invariant", "IllegalStateException")
+                    .doesNotContain("planted");
         }
     }
 

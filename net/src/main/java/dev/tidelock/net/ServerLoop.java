@@ -149,7 +149,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
 
     private void flush() {
         for (int left = atEndOfCycle.size(); left > 0; left--) {
-            safeExecute(atEndOfCycle.remove());
+            Bugs.contain(atEndOfCycle.remove());
         }
     }
 
@@ -165,7 +165,7 @@ public final class ServerLoop extends AbstractScheduledEventExecutor implements 
     private void runTasks(int most) {
         Runnable task;
         for (int left = most; left > 0 && (task = tasks.poll()) != null; left--) {
-            safeExecute(task);
+            Bugs.contain(task);
         }
     }
 

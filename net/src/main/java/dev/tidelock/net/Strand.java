@@ -5,12 +5,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** See {@link Loop#strand}. */
 final class Strand implements Executor {
-    private static final Logger LOG = LoggerFactory.getLogger(Strand.class);
 
     /** The time over which a strand's share of the time is averaged. */
     private static final double MEMORY_NANOS = 250e6;
@@ -52,11 +49,7 @@ final class Strand implements Executor {
         long beganNanos = workClock.getAsLong();
         int count = unfinished.get();
         for (int left = count; left > 0; left--) {
-            try {
-                tasks.remove().run();
-            } catch (RuntimeException | Error e) {
-                LOG.error("A task failed. This is a bug; please report it.", e);
-            }
+            Bugs.contain(tasks.remove());
         }
         long tookNanos = workClock.getAsLong() - beganNanos;
         long endedNanos = System.nanoTime();

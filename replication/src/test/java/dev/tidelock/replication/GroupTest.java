@@ -5,6 +5,7 @@ import static dev.tidelock.net.Await.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.net.Await;
+import dev.tidelock.net.NoBugs;
 import dev.tidelock.replication.GroupStatus.Copy;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.TestCluster.Server;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class GroupTest extends ClusterTest {
@@ -254,6 +256,7 @@ class GroupTest extends ClusterTest {
     }
 
     @Test
+    @Tag(NoBugs.PLANTS_ONE)
     void aStateMachineThatThrowsStopsItsCopy() throws IOException {
         Server only = cluster.start("a", List.of("a"));
         long term = cluster.leader().ledger().leadingTerm();

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.Server;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;
@@ -84,6 +85,11 @@ public final class TidelockServer implements AutoCloseable {
      */
     public static TidelockServer start(ServerConfig config) throws IOException {
         return start(config, Member::start, HttpDrill::run);
+    }
+
+    /** For a process that runs nothing but a server. */
+    public static void reportBugsOfAllThreads() {
+        Bugs.watchAllThreads();
     }
 
     /** For servers that share a process, and so its compiled code. */

@@ -106,6 +106,7 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        TidelockServer.reportBugsOfAllThreads();
         TidelockServer server = start();
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
         if (Boolean.getBoolean("tidelock.heap.elastic")) {
@@ -122,7 +123,9 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     private static void prepareForLoad(TidelockServer server) {
-        server.started().join();
+        if (!server.started().handle((_, failure) -> failure == null).join()) {
+            return;
+        }
         var heap = HeapToucher.ofProcess();
         heap.awaitLoad(server::expectsLoad);
         heap.touch();

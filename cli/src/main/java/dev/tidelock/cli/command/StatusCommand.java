@@ -38,7 +38,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow or has unusable certificate files, and no connector has a problem.")
+                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow, has met a bug or has unusable certificate files, and no connector has a problem.")
     boolean check;
 
     @Mixin
@@ -61,9 +61,21 @@ final class StatusCommand implements Callable<Integer> {
 
     private static List<String> problems(Status.Reply status) {
         return Streams.concat(
+                        bugsMet(status).stream(),
                         slowServers(status).stream(),
                         failedRenewals(status).stream(),
                         status.connectors().stream().flatMap(connector -> connector.problems().stream()))
+                .toList();
+    }
+
+    private static List<String> bugsMet(Status.Reply status) {
+        return status.servers().stream()
+                .flatMap(server -> Stream.ofNullable(server.bugs())
+                        .map(bugs -> "server %s has met %s; report its log, and restart it. The latest: %s"
+                                .formatted(
+                                        server.id(),
+                                        Output.count(bugs.count(), "unexpected exception"),
+                                        bugs.latest())))
                 .toList();
     }
 
@@ -88,6 +100,9 @@ final class StatusCommand implements Callable<Integer> {
         if (!healthy(status)) {
             return "Degraded: %s unavailable, %d under-replicated."
                     .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated());
+        }
+        if (!bugsMet(status).isEmpty()) {
+            return "Degraded: the shards are whole, but a server has met a bug.";
         }
         if (!slowServers(status).isEmpty()) {
             return "Degraded: the shards are whole, but a server is slow.";

@@ -15,6 +15,7 @@ import dev.tidelock.cli.local.TemporaryCluster;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Json;
+import dev.tidelock.net.Bugs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A cluster of real server processes on free ports, with the ways to use it and to hurt it. Servers are s1, s2, ... at
@@ -210,6 +212,13 @@ public final class TestCluster implements AutoCloseable {
                 if (Files.exists(Path.of(server.log()))) {
                     Files.copy(Path.of(server.log()), kept.resolve(server.id() + ".log"));
                 }
+            }
+            try (Stream<Path> logs = Files.list(kept)) {
+                assertThat(logs)
+                        .allSatisfy(log -> assertThat(Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream()
+                                        .filter(line -> line.contains(Bugs.MARK)))
+                                .as("unexpected exceptions in %s", log)
+                                .isEmpty());
             }
         }
     }

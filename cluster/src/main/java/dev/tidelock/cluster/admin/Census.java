@@ -225,6 +225,7 @@ final class Census {
                 survey == null ? enrolment.version() : survey.release(),
                 survey == null ? null : survey.newestLevel(),
                 survey == null ? null : survey.certificate(),
+                survey == null ? null : survey.bugs(),
                 Subject.server(server.id()).versionIn(catalog));
     }
 

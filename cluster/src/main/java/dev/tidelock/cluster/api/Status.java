@@ -34,6 +34,7 @@ public record Status(@Nullable String connector) {
      * @param reason why it is slow, in words; null if it is not
      * @param newestLevel of the formats that its release has; null if it did not answer
      * @param certificate null without TLS, or if it did not answer
+     * @param bugs null if it has met none, or did not answer
      */
     public record ServerStatus(
             String id,
@@ -47,7 +48,11 @@ public record Status(@Nullable String connector) {
             String version,
             @Nullable Integer newestLevel,
             @Nullable Certificate certificate,
+            @Nullable BugsMet bugs,
             String ifVersion) {}
+
+    /** The unexpected exceptions in a server since it started. Its log has each. */
+    public record BugsMet(long count, String latest) {}
 
     /**
      * The certificate that a server shows.

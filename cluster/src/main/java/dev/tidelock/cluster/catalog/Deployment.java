@@ -65,7 +65,7 @@ public record Deployment(
         FORCING("stopping"),
         /** Ends the rounds that the parts could not finish, and drops all items, also those on their way. */
         CONCLUDING("stopping"),
-        /** The same, as releases up to 0.4.0 recorded it. */
+        /** The same, where there are items to drop. */
         DISCARDING("stopping"),
         CLEARING("stopping"),
         /** Removes what an unfinished install has started, and goes back to the layout before. */

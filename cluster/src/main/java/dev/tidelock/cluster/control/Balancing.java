@@ -15,6 +15,7 @@ import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.Bugs;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -57,7 +58,7 @@ final class Balancing {
                 }
             } catch (RuntimeException e) {
                 if (!Waiting.stopping()) {
-                    LOG.error("The balancer's review failed", e);
+                    Bugs.report("The balancer's review failed", e);
                 }
             }
             Waiting.sleep(next.left());

@@ -32,6 +32,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Recoveries;
 import dev.tidelock.cluster.shard.Regrouping;
 import dev.tidelock.compiler.ConnectorCheck;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.replication.Group;
 import java.time.Duration;
 import java.util.Comparator;
@@ -351,7 +352,7 @@ public final class Controller implements Copy.CatalogDuty {
         } catch (ClusterException | RejectedExecutionException e) {
             throw e;
         } catch (RuntimeException e) {
-            LOG.error("Could not answer {}", method.name(), e);
+            Bugs.report("Could not answer " + method.name(), e);
             throw new ClusterException(
                     method.equals(Roster.BEAT) ? ClusterException.Kind.UNAVAILABLE : ClusterException.Kind.REFUSED,
                     "the catalog's leader met a bug, which its log shows: " + e);
@@ -364,7 +365,7 @@ public final class Controller implements Copy.CatalogDuty {
                 .uncaughtExceptionHandler((thread, thrown) -> {
                     // A ClusterException says that the lead was lost, and the next leader does the work.
                     if (!thread.isInterrupted() && !(thrown instanceof ClusterException)) {
-                        LOG.error("The catalog's leader failed in its work", thrown);
+                        Bugs.report("The catalog's leader failed in its work", thrown);
                     }
                 })
                 .factory());
@@ -456,7 +457,7 @@ public final class Controller implements Copy.CatalogDuty {
             LOG.debug("The review was cut short: {}", e.getMessage());
         } catch (RuntimeException e) {
             if (!Waiting.stopping()) {
-                LOG.error("The review of the cluster failed", e);
+                Bugs.report("The review of the cluster failed", e);
             }
         }
         // A review of a thousand shards is not free, so the larger the cluster, the longer the rest.

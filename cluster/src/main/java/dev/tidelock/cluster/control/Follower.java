@@ -15,6 +15,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Copies;
 import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.model.Release;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,7 +149,7 @@ public final class Follower {
             } catch (RuntimeException e) {
                 // A server that stops following looks dead to the catalog, and never learns of a change.
                 if (!Waiting.stopping()) {
-                    LOG.error("Could not follow the catalog", e);
+                    Bugs.report("Could not follow the catalog", e);
                 }
                 Waiting.sleep(MAX_RETRY);
             }

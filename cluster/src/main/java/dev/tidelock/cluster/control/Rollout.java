@@ -353,7 +353,7 @@ final class Rollout {
         long dropped = Inheritance.undelivered(held, layout).stream()
                 .mapToLong(Stock::items)
                 .sum();
-        Stage stage = dropped == 0 && frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
+        Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
         return new Deployment(
                 name, stage, layout.withClosedPorts(Layouts.closedPorts(left)), null, null, dropped, null, null);
     }

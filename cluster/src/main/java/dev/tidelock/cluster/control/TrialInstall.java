@@ -6,16 +6,14 @@ import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Part;
+import dev.tidelock.net.Bugs;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Installs a part on a scratch shard first. A real shard whose engine throws gives up its lead, at every retry, and an
  * install cannot be taken back once another of its parts has begun to deliver the items that it inherited.
  */
 final class TrialInstall {
-    private static final Logger LOG = LoggerFactory.getLogger(TrialInstall.class);
 
     private TrialInstall() {}
 
@@ -30,11 +28,7 @@ final class TrialInstall {
                 state.apply(record);
             }
         } catch (RuntimeException | StackOverflowError e) {
-            LOG.error(
-                    "Connector {} would break shard {}. This is a bug; please report it.",
-                    part.connector(),
-                    part.shard(),
-                    e);
+            Bugs.report("A new connector would break shard " + part.shard(), e);
             throw new ClusterException(
                     ClusterException.Kind.REFUSED,
                     part.connector() + " met a bug in a trial start, which the log of the catalog's leader shows (" + e

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.rpc;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -14,12 +15,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Calls between servers. Typed ones are for everything off the path of a step: they run on virtual threads, and may block. */
 public final class Calls implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
     private final Exchanges exchanges;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -45,10 +43,10 @@ public final class Calls implements AutoCloseable {
                         () -> {
                             try {
                                 return Codec.write(handler.apply(Codec.read(request, method.request())));
-                            } catch (ClusterException e) {
+                            } catch (ClusterException | RejectedExecutionException e) {
                                 throw e;
-                            } catch (RuntimeException e) {
-                                LOG.error("Could not answer {} from {}", method.name(), from, e);
+                            } catch (RuntimeException | Error e) {
+                                Bugs.report("Could not answer " + method.name() + " from " + from, e);
                                 throw e;
                             }
                         },
@@ -96,9 +94,9 @@ public final class Calls implements AutoCloseable {
             return threads.submit(() -> {
                 try {
                     work.run();
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     if (!Waiting.stopping() && !threads.isShutdown()) {
-                        LOG.error("Background work failed", e);
+                        Bugs.report("Background work failed", e);
                     }
                 }
             });

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.Transport;
 import java.nio.ByteBuffer;
@@ -209,7 +210,10 @@ final class Exchanges {
         }
         try {
             return handler.handle(from, request);
+        } catch (ClusterException | RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
         } catch (RuntimeException e) {
+            Bugs.report("Could not answer a call from " + from, e);
             return CompletableFuture.failedFuture(e);
         }
     }

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
@@ -278,7 +279,7 @@ public final class Copies {
                 var _ = context.calls().background(() -> copy.repair().run(() -> copy.equals(running.get(shard))));
             }
         } catch (RuntimeException e) {
-            LOG.error("Could not start the copy of {}", Shard.label(shard), e);
+            Bugs.report("Could not start the copy of " + Shard.label(shard), e);
             failed.put(
                     shard, new Failure("a copy that can start (" + e.getMessage() + ")", Deadline.after(RETRY_AFTER)));
             running.remove(shard);

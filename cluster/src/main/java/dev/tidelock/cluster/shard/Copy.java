@@ -17,6 +17,7 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
@@ -280,7 +281,7 @@ public final class Copy implements LocalCopy {
             Thread.ofPlatform()
                     .name("warm-up-" + shard)
                     .daemon()
-                    .uncaughtExceptionHandler((_, e) -> LOG.warn("Could not warm up shard {}", shard, e))
+                    .uncaughtExceptionHandler((_, e) -> Bugs.report("Could not warm up shard " + shard, e))
                     .start(data::warmUp);
         }
     }

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.net.Bugs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ final class Demotions implements AutoCloseable {
             try {
                 review(view.get());
             } catch (RuntimeException e) {
-                LOG.error("Could not judge whether this server is slow", e);
+                Bugs.report("Could not judge whether this server is slow", e);
             }
         } while (!Uninterruptibles.awaitUninterruptibly(closed, REVIEW_EVERY));
     }

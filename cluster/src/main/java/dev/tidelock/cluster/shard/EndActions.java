@@ -1,14 +1,12 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.net.Bugs;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What must run once when a shard's term has ended. Any thread. */
 final class EndActions {
-    private static final Logger LOG = LoggerFactory.getLogger(EndActions.class);
 
     // Guarded by this.
     private final Set<Runnable> actions = new LinkedHashSet<>();
@@ -37,7 +35,7 @@ final class EndActions {
             try {
                 action.run();
             } catch (RuntimeException e) {
-                LOG.error("An action at the end of shard {}'s term failed", shard, e);
+                Bugs.report("An action at the end of shard " + shard + "'s term failed", e);
             }
         }
     }

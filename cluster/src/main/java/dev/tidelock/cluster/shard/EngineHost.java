@@ -9,6 +9,7 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
 import io.netty.util.concurrent.Ticker;
@@ -22,12 +23,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs a shard's engine for one term, on a strand of the server's loop. */
 public final class EngineHost implements Leadership {
-    private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
 
     /** What a host needs from the server around it. */
     interface Surroundings {
@@ -323,11 +321,9 @@ public final class EngineHost implements Leadership {
     }
 
     private void broke(Throwable cause) {
-        LOG.error(
-                "Shard {} broke an invariant in term {}, and gives up the lead. What it had not saved is dropped."
-                        + " This is a bug; please report it.",
-                shard,
-                term,
+        Bugs.report(
+                "Shard %d broke an invariant in term %d, so it drops what it had not saved and gives up the lead"
+                        .formatted(shard, term),
                 cause);
         end();
         tally.engineFailures.increment();

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
+import dev.tidelock.net.Bugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,7 @@ public final class Gauges {
         List<Reading> all = new ArrayList<>(List.of(
                 counter("leader_terms", "Times that this server became a leader", tally.terms.sum()),
                 counter("engine_failures", "Terms ended by a broken invariant", tally.engineFailures.sum()),
+                counter("bugs", "Unexpected exceptions, each of which is in the log", Bugs.count()),
                 counter("records", "Records appended by the shards led here", tally.records.sum()),
                 counter("record_bytes", "Bytes in those records", tally.recordBytes.sum()),
                 counter("commit_seconds", "Time until those records committed", seconds(tally.commitNanos.sum())),

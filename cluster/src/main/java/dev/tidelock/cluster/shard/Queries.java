@@ -18,6 +18,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.Release;
 import dev.tidelock.model.Value;
+import dev.tidelock.net.Bugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -30,12 +31,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Questions about what this server runs. They change nothing. */
 public final class Queries {
-    private static final Logger LOG = LoggerFactory.getLogger(Queries.class);
     private static final Duration FILL_PATIENCE = Duration.ofMillis(400);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final long ITEM_BYTES = 1 << 20;
@@ -102,7 +100,8 @@ public final class Queries {
             Set<String> congested,
             String release,
             int newestLevel,
-            Status.@Nullable Certificate certificate) {}
+            Status.@Nullable Certificate certificate,
+            Status.@Nullable BugsMet bugs) {}
 
     /** A port that turns new clients away, and why. */
     public record FullPort(long deployment, String port, String cause) {}
@@ -207,8 +206,14 @@ public final class Queries {
                     slowWatch.congestedPeers(),
                     Release.VERSION,
                     newestLevel,
-                    certificate.get().orElse(null));
+                    certificate.get().orElse(null),
+                    bugsMet());
         });
+    }
+
+    private static Status.@Nullable BugsMet bugsMet() {
+        long count = Bugs.count();
+        return count == 0 ? null : new Status.BugsMet(count, String.valueOf(Bugs.latest()));
     }
 
     private List<PartReport> parts(int shard) {
@@ -293,7 +298,7 @@ public final class Queries {
             try {
                 question.accept(engine.admin(), done);
             } catch (RuntimeException e) {
-                LOG.error("Shard {} could not answer a question", shard, e);
+                Bugs.report("Shard " + shard + " could not answer a question", e);
                 done.completeExceptionally(e);
             }
         });

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -141,7 +142,7 @@ public final class Reconciler implements AutoCloseable {
                     round();
                 }
             } catch (RuntimeException e) {
-                LOG.error("Could not look after this server's copies", e);
+                Bugs.report("Could not look after this server's copies", e);
             }
             var _ = Uninterruptibles.tryAcquireUninterruptibly(wake, rest());
             wake.drainPermits();

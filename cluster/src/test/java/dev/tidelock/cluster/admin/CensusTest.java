@@ -35,8 +35,8 @@ class CensusTest {
     @Test
     void onlyAnOperatorChoosesBetweenHistories() {
         var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null);
-        var survey =
-                new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null);
+        var survey = new Queries.Survey(
+                List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -58,7 +58,7 @@ class CensusTest {
     void peersSpeakForASlowServerThatAnswersLate() {
         var why = new Symptom(Symptom.Cause.LINKS, 1200, 3);
         var survey = new Queries.Survey(
-                List.of(), List.of(), List.of(), null, Map.of("s1", why, "s2", why), Set.of(), "0.3.0", 1, null);
+                List.of(), List.of(), List.of(), null, Map.of("s1", why, "s2", why), Set.of(), "0.3.0", 1, null, null);
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey, "s1", survey(false, OLD, 100)));
@@ -69,7 +69,8 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none = new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null);
+        var none =
+                new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -82,6 +83,7 @@ class CensusTest {
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
         var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null);
-        return new Queries.Survey(List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null);
+        return new Queries.Survey(
+                List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
     }
 }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.ClusterException.Kind;
 import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.net.NoBugs;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ControllerTest {
     @Test
+    @Tag(NoBugs.PLANTS_ONE)
     void onlyARemovalRefusesAHeartbeat() {
         assertThat(failure(Roster.BEAT, new IllegalStateException("a bug"))).isEqualTo(Kind.UNAVAILABLE);
         assertThat(failure(Roster.BEAT, new ClusterException(Kind.REFUSED, "removed")))
@@ -17,6 +20,7 @@ class ControllerTest {
     }
 
     @Test
+    @Tag(NoBugs.PLANTS_ONE)
     void aDeployThatMeetsABugIsNotRepeated() {
         assertThat(failure(Controller.DEPLOY, new IllegalStateException("a bug")))
                 .isEqualTo(Kind.REFUSED);

@@ -8,9 +8,11 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Part;
+import dev.tidelock.net.NoBugs;
 import dev.tidelock.treo.Treo;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TrialInstallTest {
@@ -29,6 +31,7 @@ class TrialInstallTest {
     }
 
     @Test
+    @Tag(NoBugs.PLANTS_ONE)
     void aPartOnWhichTheEngineThrowsIsRefused() {
         Part withoutBuffers = new Part("queue", 1, part.shard(), part.fragments(), List.of(), List.of());
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Greeting;
 import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
@@ -34,12 +35,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The transport over TCP. It has one connection to each peer, and one tick that watches them all. */
 public final class NettyTransport implements Transport {
-    private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
 
     private final String serverId;
     private final String address;
@@ -308,7 +306,7 @@ public final class NettyTransport implements Transport {
                 handler.handle(from, message);
             }
         } catch (RuntimeException e) {
-            LOG.error("The handler of channel {} failed on a message from {}", channel, from, e);
+            Bugs.report("The handler of channel " + channel + " failed on a message from " + from, e);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.replication.host;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
@@ -151,7 +152,7 @@ public final class Replica implements Group {
         if (cause instanceof IOException) {
             rest(new Idle(Role.STOPPED, "the disk of " + setting.self + ": " + cause.getMessage()));
         } else {
-            LOG.error("The copy of {} has stopped because of a bug", id(), cause);
+            Bugs.report("The copy of " + id() + " has stopped", cause);
             idle = new Idle(Role.STOPPED, "a restart of " + setting.self + ", after a bug: " + cause);
         }
     }

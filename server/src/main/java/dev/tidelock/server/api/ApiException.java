@@ -2,16 +2,14 @@ package dev.tidelock.server.api;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.StaleVersionException;
+import dev.tidelock.net.Bugs;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A request that the server turns down, with a message for people. */
 public final class ApiException extends RuntimeException {
     private static final long serialVersionUID = 1L;
-    private static final Logger LOG = LoggerFactory.getLogger(ApiException.class);
 
     private final Failure failure;
 
@@ -34,7 +32,7 @@ public final class ApiException extends RuntimeException {
             case ClusterException cluster ->
                 new ApiException(failureOf(cluster.kind()), String.valueOf(cluster.getMessage()));
             default -> {
-                LOG.error("A request failed because of a bug", thrown);
+                Bugs.report("A request failed", thrown);
                 yield new ApiException(Failure.INTERNAL, "the server failed; its log has the cause");
             }
         };
