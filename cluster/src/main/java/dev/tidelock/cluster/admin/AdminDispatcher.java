@@ -193,10 +193,10 @@ public final class AdminDispatcher implements ClusterAdmin {
         String server = request.server();
         Membership.Reply reply = change(Controller.DEMOTE, Subject.server(server), request, DEPLOY_PATIENCE);
         Deadline deadline = Deadline.after(DEMOTE_PATIENCE);
-        List<String> led = request.undo() ? List.of() : ledBy(server);
+        List<String> led = request.undo() ? List.of() : ledThoughDemoted(server);
         while (!led.isEmpty() && !deadline.passed() && !Waiting.stopping()) {
             Waiting.sleep(DEMOTE_POLL);
-            led = ledBy(server);
+            led = ledThoughDemoted(server);
         }
         return led.isEmpty()
                 ? reply
@@ -206,8 +206,12 @@ public final class AdminDispatcher implements ClusterAdmin {
                                 + " while no other copy can take over");
     }
 
-    private List<String> ledBy(String server) {
-        Census census = Census.take(view.get(), calls, List.of(server), false);
+    private List<String> ledThoughDemoted(String server) {
+        Catalog catalog = view.get();
+        if (!catalog.isDemoted(server)) {
+            return List.of();
+        }
+        Census census = Census.take(catalog, calls, List.of(server), false);
         return census.catalog().shards().stream()
                 .filter(shard -> census.leader(shard.id()).isPresent())
                 .map(shard -> Shard.label(shard.id()))

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped how many items a forced undeploy drops, from when it has counted them
  * @param toldTo the call that was answered with that count, once one was
  * @param steps null if none have been counted. An {@link Edit} then keeps those of the row before.
+ * @param toForget while stopping, whether it is to be forgotten next, so that a kept take calls the stop off
  */
 public record Deployment(
         String name,
@@ -33,7 +34,8 @@ public record Deployment(
         @Nullable Move move,
         long dropped,
         @Nullable String toldTo,
-        @Nullable StepCount steps) {
+        @Nullable StepCount steps,
+        boolean toForget) {
     /** Of one part, between two shards. */
     public record Move(int from, int to) {}
 
@@ -42,7 +44,7 @@ public record Deployment(
     }
 
     public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other, @Nullable Move move) {
-        this(name, stage, layout, other, move, 0, null, null);
+        this(name, stage, layout, other, move, 0, null, null, false);
     }
 
     /** What is being done to the connector's parts. */
@@ -117,7 +119,7 @@ public record Deployment(
 
     public Deployment at(Stage next) {
         return new Deployment(
-                name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps);
+                name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps, false);
     }
 
     /** Whether it is stopped, and no client has left an outcome or a mark. */
@@ -125,12 +127,16 @@ public record Deployment(
         return stage == Stage.STOPPED && layout.closedPorts().isEmpty() && !layout.needsConversion();
     }
 
+    public Deployment stopping(boolean andForget) {
+        return new Deployment(name, Stage.STOPPING, layout, null, null, dropped, null, steps, andForget);
+    }
+
     public Deployment forgetting() {
-        return new Deployment(name, Stage.FORGETTING, layout, null, null, dropped, toldTo, steps);
+        return new Deployment(name, Stage.FORGETTING, layout, null, null, dropped, toldTo, steps, false);
     }
 
     public Deployment forgotten() {
-        return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps);
+        return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps, false);
     }
 
     /** This stopped row once a restore has emptied the shards. It gives up its id, which a layout of the backup may have too. */
@@ -140,11 +146,11 @@ public record Deployment(
     }
 
     public Deployment withLayout(Layout same) {
-        return new Deployment(name, stage, same, other, move, dropped, toldTo, steps);
+        return new Deployment(name, stage, same, other, move, dropped, toldTo, steps, toForget);
     }
 
     public Deployment withToldTo(String callId) {
-        return new Deployment(name, stage, layout, other, move, dropped, callId, steps);
+        return new Deployment(name, stage, layout, other, move, dropped, callId, steps, toForget);
     }
 
     public Deployment withLayouts(UnaryOperator<Layout> change) {
@@ -156,11 +162,12 @@ public record Deployment(
                 move,
                 dropped,
                 toldTo,
-                steps);
+                steps,
+                toForget);
     }
 
     Deployment withSteps(@Nullable StepCount count) {
-        return new Deployment(name, stage, layout, other, move, dropped, toldTo, count);
+        return new Deployment(name, stage, layout, other, move, dropped, toldTo, count, toForget);
     }
 
     /** How many steps the connector took in the deployments before {@link #layout}. */

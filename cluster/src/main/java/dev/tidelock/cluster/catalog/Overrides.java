@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param drop those whose items are dropped
  * @param purge the id of the call, if the change is made only to drop them, or for the letters
  * @param letters the dead letters that leave
+ * @param progress of that call. It commits with the change, so a repeat can give the whole answer.
  */
 public record Overrides(
-        List<String> keep, List<String> drop, @Nullable String purge, List<Letter> letters) {
+        List<String> keep, List<String> drop, @Nullable String purge, List<Letter> letters, Progress progress) {
     public static final Overrides NONE = new Overrides(List.of(), List.of(), null);
 
     /**
@@ -31,12 +32,35 @@ public record Overrides(
             long number,
             @Nullable String origin) {}
 
+    /**
+     * How far a call has got.
+     *
+     * @param count the items or letters that its changes before this one took out
+     * @param found the ids of the letters that it has come across, with this change's
+     */
+    public record Progress(long count, List<String> found) {
+        public static final Progress NONE = new Progress(0, List.of());
+    }
+
     public Overrides {
+        progress = Objects.requireNonNullElse(progress, Progress.NONE);
         letters = Objects.requireNonNullElse(letters, List.of());
     }
 
     public Overrides(List<String> keep, List<String> drop, @Nullable String purge) {
-        this(keep, drop, purge, List.of());
+        this(keep, drop, purge, List.of(), Progress.NONE);
+    }
+
+    /** What is left of these once their change has dropped so many: only the answer to their call. */
+    public Overrides spent(long dropped) {
+        return purge == null
+                ? NONE
+                : new Overrides(
+                        List.of(),
+                        List.of(),
+                        purge,
+                        List.of(),
+                        new Progress(progress.count() + dropped, progress.found()));
     }
 
     /** By the old name of each that is kept, its new one. */

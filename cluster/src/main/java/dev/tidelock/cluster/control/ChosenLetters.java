@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Overrides;
@@ -18,8 +19,9 @@ final class ChosenLetters {
     private final Set<String> named;
     private final boolean retry;
 
-    ChosenLetters(List<String> ids, boolean retry) {
+    ChosenLetters(List<String> ids, List<String> foundBefore, boolean retry) {
         this.sought = new LinkedHashSet<>(ids);
+        foundBefore.forEach(sought::remove);
         this.named = Set.copyOf(ids);
         this.retry = retry;
     }
@@ -47,6 +49,10 @@ final class ChosenLetters {
             }
         }
         return found;
+    }
+
+    List<String> found() {
+        return List.copyOf(Sets.difference(named, sought));
     }
 
     /** A letter that was found and not moved has stayed only if no reader has taken it since. */

@@ -171,10 +171,12 @@ final class Deployer {
             Deployment known = writer.committed().deployments().get(name);
             if (known == null || known.stage() != Stage.STOPPED) {
                 stop(request);
+            } else if (request.forget() && !request.force() && !known.keepsNothing()) {
+                Rollout.requireDone(name, rollouts.glance(name, known.layout()));
             }
             long dropped = request.force() ? tellDropped(row(name), callId) : 0;
             if (request.forget() && !row(name).keepsNothing()) {
-                forget(row(name), request.force());
+                forget(row(name));
             }
             return new Undeploy.Reply(name, dropped);
         });
@@ -184,21 +186,16 @@ final class Deployer {
         String name = request.name();
         Deployment running = writer.committed().requireDeployed(name);
         List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
+        Deployment ending = request.force() ? running.at(Stage.FORCING) : running.stopping(request.forget());
         if (!request.force()) {
-            Rollout.requireDelivered(name, stocks, running.layout());
-            if (request.forget()) {
-                Rollout.requireDone(name, stocks);
-            }
+            Rollout.requireStoppable(ending, stocks);
         }
-        writer.update(edit -> edit.put(running.at(request.force() ? Stage.FORCING : Stage.STOPPING)));
+        writer.update(edit -> edit.put(ending));
         LOG.info("Undeployed {}, dropping {} items", name, rollouts.finish(name));
     }
 
-    private void forget(Deployment stopped, boolean force) {
+    private void forget(Deployment stopped) {
         String name = stopped.name();
-        if (!force) {
-            Rollout.requireDone(name, rollouts.glance(name, stopped.layout()));
-        }
         writer.update(edit -> {
             ForgottenNames.add(edit, name);
             edit.put(stopped.forgetting());
@@ -229,7 +226,12 @@ final class Deployer {
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
     void placeAgain(String name, @Nullable String server) {
-        placeAgain(name, server, Overrides.NONE);
+        Definition present = writer.definition(
+                writer.committed().requireDeployed(name).layout().id());
+        placeAgain(
+                name,
+                server,
+                present == null ? Overrides.NONE : present.overrides().spent(dropped(name)));
     }
 
     /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
@@ -237,25 +239,32 @@ final class Deployer {
         String name = request.connector();
         return whenSettled(name, () -> {
             Layout running = writer.committed().requireDeployed(name).layout();
-            Definition present = writer.definition(running.id());
             // A repeat, after a lost answer, must not drop what has come since.
-            if (present == null || !callId.equals(present.overrides().purge())) {
+            if (earlierTry(running, callId) == null) {
                 requirePurgeable(running, request);
                 var _ = rollouts.glance(name, running);
                 placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
             }
-            long dropped = dropped(name);
+            long dropped = progress(name).count();
             LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
             return new Purge.Reply(name, request.buffer(), dropped);
         });
     }
 
-    /** Each run of letters takes a change, as a purge does. A repeat is harmless, since an item that fails again gets a new id. */
+    /** Each run of letters takes a change, as a purge does. A repeat goes on from the last that took effect. */
     Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
         String name = request.connector();
         return whenSettled(name, () -> {
-            var chosen = new ChosenLetters(request.ids(), retry);
-            long done = 0;
+            Overrides earlier =
+                    earlierTry(writer.committed().requireDeployed(name).layout(), callId);
+            if (earlier != null && earlier.progress().found().isEmpty()) {
+                throw new ClusterException(
+                        ClusterException.Kind.UNCERTAIN,
+                        "a server of an earlier release has moved some of the letters; `dead list` shows which are left");
+            }
+            Overrides.Progress before = earlier == null ? Overrides.Progress.NONE : progress(name);
+            var chosen = new ChosenLetters(request.ids(), before.found(), retry);
+            long done = before.count();
             while (true) {
                 Layout running = writer.committed().requireDeployed(name).layout();
                 List<Overrides.Letter> letters = chosen.next(running, rollouts.letters(running));
@@ -263,12 +272,34 @@ final class Deployer {
                     LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
                     return chosen.outcome(done, rollouts.letters(running));
                 }
-                rollouts.settle(name);
-                var _ = rollouts.glance(name, running);
-                placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters));
-                done += dropped(name);
+                var progress = new Overrides.Progress(done, chosen.found());
+                try {
+                    rollouts.settle(name);
+                    var _ = rollouts.glance(name, running);
+                    placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters, progress));
+                    done += dropped(name);
+                } catch (ClusterException e) {
+                    // A refusal would deny what has been done, so these letters count among those that stayed.
+                    if (done == 0 || e.kind() == ClusterException.Kind.UNAVAILABLE) {
+                        throw e;
+                    }
+                    LOG.warn("{} dead letters of {} stay: {}", letters.size(), name, e.getMessage());
+                }
             }
         });
+    }
+
+    /** Null unless that call made the running layout. */
+    private @Nullable Overrides earlierTry(Layout running, String callId) {
+        Definition present = writer.definition(running.id());
+        return present != null && callId.equals(present.overrides().purge()) ? present.overrides() : null;
+    }
+
+    /** Of the call that made the running layout, with what that change dropped. */
+    private Overrides.Progress progress(String name) {
+        Definition present = writer.definition(
+                writer.committed().requireDeployed(name).layout().id());
+        return Objects.requireNonNull(present).overrides().spent(dropped(name)).progress();
     }
 
     private long dropped(String name) {
@@ -356,7 +387,11 @@ final class Deployer {
         Definition definition =
                 new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()), recipe.overrides());
         edit.put(edit.version(), definition);
-        String keptAt = running == null || home == null ? null : running.keptAt();
+        String keptAt = Optional.ofNullable(running)
+                .map(Layout::keptAt)
+                .filter(server -> edit.base().members().stream()
+                        .anyMatch(member -> member.server().id().equals(server)))
+                .orElse(null);
         return new Placed(
                 definition,
                 Layouts.of(edit.version(), recipe.digest(), definition).withKeptAt(keptAt));

@@ -456,6 +456,9 @@ public final class Inheritance {
     }
 
     private void fill(String buffer, List<Slice> filling) {
+        // Each change of entrance takes a leg, and order matters only within one. The sort is stable.
+        filling.sort(Comparator.comparingInt(
+                slice -> slice.entrance() == null ? -1 : slice.entrance().end()));
         long total = total(filling);
         int leg = 0;
         for (int index = 0; index < filling.size(); index++) {
@@ -498,7 +501,7 @@ public final class Inheritance {
             if (target.end() == Move.NO_END) {
                 closed.add(new Found(keeper, stock));
                 goneBytes += stock.bytes();
-                if (stock.items() > 0 && layout.ports().containsKey(stock.name())) {
+                if (stock.items() > 0 && layout.hasPort(stock.name(), Layouts.operation(stock.kind()))) {
                     losses.add("port " + stock.name() + " would go, but keeps " + items(stock.items())
                             + " for clients that have not said done");
                 }

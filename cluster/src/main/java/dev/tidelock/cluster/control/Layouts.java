@@ -81,7 +81,7 @@ public final class Layouts {
         for (Inheritance.Found found : stocks) {
             End.Kind kind = found.stock().kind();
             if (kind.port()) {
-                Operation operation = kind == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
+                Operation operation = operation(kind);
                 closed.putIfAbsent(
                         Layout.ClosedPort.key(found.stock().name(), operation),
                         new Layout.ClosedPort(operation, found.shard()));
@@ -221,5 +221,9 @@ public final class Layouts {
 
     private static Layout.Place place(Fragment fragment) {
         return new Layout.Place(fragment.shard(), fragment.region());
+    }
+
+    static Operation operation(End.Kind port) {
+        return port == End.Kind.PUT ? Operation.PUT : Operation.TAKE;
     }
 }

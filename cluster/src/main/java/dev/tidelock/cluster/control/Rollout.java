@@ -346,7 +346,7 @@ final class Rollout {
             return new Deployment(name, Stage.REPLACING, next.withLineage(inheritance.lineage()), layout);
         }
         if (deployment.stage() == Stage.STOPPING) {
-            requireDelivered(name, stocks, layout);
+            requireStoppable(deployment, stocks);
         }
         List<Found> left = freeze(layout, layout.shards(), null);
         List<Stock> held = frozen.drained() ? Found.stocks(left) : remains(layout);
@@ -355,7 +355,7 @@ final class Rollout {
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
         return new Deployment(
-                name, stage, layout.withClosedPorts(Layouts.closedPorts(left)), null, null, dropped, null, null);
+                name, stage, layout.withClosedPorts(Layouts.closedPorts(left)), null, null, dropped, null, null, false);
     }
 
     private long countSteps(Layout layout) {
@@ -573,12 +573,17 @@ final class Rollout {
         return new Orders.Target(shard, name, layout.id(), stamp);
     }
 
-    static void requireDelivered(String name, List<Found> stocks, Layout layout) {
-        List<String> full = Inheritance.undelivered(Found.stocks(stocks), layout).stream()
+    /** All the conditions of an undeploy without force. */
+    static void requireStoppable(Deployment stopping, List<Found> stocks) {
+        String name = stopping.name();
+        List<String> full = Inheritance.undelivered(Found.stocks(stocks), stopping.layout()).stream()
                 .map(Inheritance::holds)
                 .toList();
         if (!full.isEmpty()) {
             throw refuse(name + " has undelivered items", full, "take them first, or drop them with --force");
+        }
+        if (stopping.toForget()) {
+            requireDone(name, stocks);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.control;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
@@ -128,12 +129,20 @@ final class Slots {
                 .collect(Collectors.toSet());
         Set<String> sites =
                 catalog.members().stream().map(member -> member.server().site()).collect(Collectors.toSet());
+        Deployment running = catalog.deployed(replacing);
+        List<Integer> kept = running == null || running.layout().keptAt() == null
+                ? List.of()
+                : running.layout().shards();
         for (Shard shard : usable) {
             if (!sites.contains(shard.site())) {
                 continue;
             }
-            // A shard away from its home shares a server with another, so it is used only if its site has no better.
-            if (atHome(shard) || shard.siteDurable() || !servedSites.contains(shard.site())) {
+            // A shard away from its home shares a server with another, so it is used only if its site has no better,
+            // or an operator chose it.
+            if (atHome(shard)
+                    || shard.siteDurable()
+                    || kept.contains(shard.id())
+                    || !servedSites.contains(shard.site())) {
                 String machine = catalog.requireServer(shard.intended().getFirst())
                         .server()
                         .machine();

@@ -98,7 +98,11 @@ class PartwayItemsTest {
     void aRetriedLetterIsAnItemWhereNoPutCanReach() {
         Definition closed = Bequest.define("main(out) { fifo1(old, x) filter<\"value.ok\">(x, out) }");
         var retry = new Overrides(
-                List.of(), List.of(), "call", List.of(new Overrides.Letter(1, "x->dead-letter", 0, "old->x")));
+                List.of(),
+                List.of(),
+                "call",
+                List.of(new Overrides.Letter(1, "x->dead-letter", 0, "old->x")),
+                Overrides.Progress.NONE);
         var after = new Definition(closed.connector(), closed.placement(), closed.plan(), retry);
 
         assertThat(new Bequest(closed, _ -> List.of(), after)
