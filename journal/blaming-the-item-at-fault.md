@@ -43,8 +43,8 @@ a sample suits the put in its place. A late or lost answer costs more refusals, 
 | Compare the shapes of items, and evaluate nothing | It misses `a / (a * b)` with a `b` of 0. |
 | Pass the doubtful item over | Buffers keep their order. |
 
-Two cases stay, since the cluster sees the same whichever side is wrong. In a pool of `1` and `"x"`, puts of texts cost the `1`. And nobody knows what a full `join` or `jobs` would give next, so there ten refusals suffice.
-Of a long buffer, only about the next 256 items and the newest are tried.
+One case stays, since the cluster [sees the same](bugs/bad-item-costs-good-neighbour.md) whichever side is wrong: in a pool of `1` and `"x"`, puts of texts cost the `1`.
+The next outputs of a `join` or `jobs` are [forecast](bugs/bad-puts-condemn-finished-job.md), and a long buffer is [searched a window at a time](bugs/bad-run-wedges-buffer.md).
 
 **Two acknowledged items.** One must go at once. It was always the older, so one queued text emptied a whole pool of numbers. Now an item that has outlasted one such failure goes at its next.
 
@@ -64,7 +64,7 @@ or a [limit](limits-by-design.md#limits-of-expressions-and-steps). Nothing else 
 | a cell | It moves to `dead-letter`, and the cell becomes empty. |
 | a spout or a constant | That flow is impossible. |
 
-An item is set aside only when the rest of its step could fire, so an expression on a branch that is shut condemns nothing. A
+An item is set aside only when the rest of its step could fire and is allowed, so an expression on a branch that is shut condemns nothing. A
 transformer's branch is shut while its output is. A filter's is not, since it might drop the item.
 
 If an expression reads several items, only the one at fault is blamed, also when an earlier expression of the step has combined them:

@@ -54,7 +54,12 @@ public final class Diagnosis {
 
     /** It costs the failed evaluation once more for each level of the expression. */
     public static Finding of(Evaluation failed, Effort effort) {
-        Expression expression = failed.expression();
+        String field = failed.failure().field;
+        if (field != null) {
+            return new Finding(Set.of(new Reads.Field(0, List.of(field))), false);
+        }
+        Expression probe = failed.expression().probe();
+        Expression expression = probe.text().equals(failed.failure().expression) ? probe : failed.expression();
         Reads reads = Reads.in(expression);
         Finding undivided = all(expression.syntax(), reads);
         if (failed.failure().isTooCostly()) {

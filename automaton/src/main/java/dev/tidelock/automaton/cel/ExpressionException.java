@@ -1,6 +1,7 @@
 package dev.tidelock.automaton.cel;
 
 import com.google.common.base.Ascii;
+import org.jspecify.annotations.Nullable;
 
 /** An expression gave no usable result for an item. */
 public final class ExpressionException extends Exception {
@@ -9,9 +10,17 @@ public final class ExpressionException extends Exception {
 
     public final String expression;
 
+    /** The one field of its item that a check has turned down, if there is one. */
+    final @Nullable String field;
+
     public ExpressionException(String expression, String cause) {
+        this(expression, cause, null);
+    }
+
+    ExpressionException(String expression, String cause, @Nullable String field) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
+        this.field = field;
     }
 
     public String description() {

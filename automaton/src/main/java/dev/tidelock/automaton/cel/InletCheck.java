@@ -42,7 +42,8 @@ public final class InletCheck {
             try {
                 var _ = JobResult.parse(item);
             } catch (IOException e) {
-                throw new ExpressionException(source, String.valueOf(e.getMessage()));
+                throw new ExpressionException(
+                        source, String.valueOf(e.getMessage()), e instanceof JobResult.BadField bad ? bad.name : null);
             }
         }
     }

@@ -48,6 +48,17 @@ public record JobResult(
         }
     }
 
+    static final class BadField extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final String name;
+
+        BadField(String name, String problem) {
+            super("the result's \"" + name + "\" " + problem);
+            this.name = name;
+        }
+    }
+
     /** Of an item that has passed the {@link InletCheck}. */
     public static JobResult of(Value item) {
         try {
@@ -113,7 +124,7 @@ public record JobResult(
     private static Ticket ticket(Value field) throws IOException {
         Matcher parts = Ticket.FORM.matcher(Items.tree(field).root() instanceof String text ? text : "");
         if (!parts.matches()) {
-            throw new IOException("the result's \"ticket\" is not one that work gives");
+            throw new BadField("ticket", "is not one that work gives");
         }
         return new Ticket(Long.parseLong(parts.group(1)), HexFormat.fromHexDigitsToLong(parts.group(2)));
     }
@@ -127,6 +138,6 @@ public record JobResult(
                 && number.doubleValue() <= ConnectorLimits.MILLIS) {
             return (long) Math.ceil(number.doubleValue());
         }
-        throw new IOException("the result's \"retryMs\" must be a number from 0 to " + ConnectorLimits.MILLIS);
+        throw new BadField("retryMs", "must be a number from 0 to " + ConnectorLimits.MILLIS);
     }
 }

@@ -37,9 +37,6 @@ final class Alternatives {
     /** The sources whose samples were read. */
     final BitSet sources = new BitSet();
 
-    /** Whether one of those may yet give {@linkplain Ends#UNFORESEEN anything}. */
-    boolean unforeseen;
-
     private final Circuit circuit;
     private final View view;
     private final Effort effort;
@@ -164,7 +161,6 @@ final class Alternatives {
         if (source != put && source < circuit.ends) {
             sources.set(source);
             for (Value item : samples.apply(source)) {
-                unforeseen |= item.equals(Ends.UNFORESEEN);
                 options.add(new Option(item, new BitSet()));
             }
         }

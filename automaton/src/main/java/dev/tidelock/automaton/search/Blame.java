@@ -26,9 +26,6 @@ final class Blame {
     /** The acknowledged items of these ends may be at fault as well as the one that was blamed. */
     record Doubt(Evaluation evaluation, List<Integer> suspects) {}
 
-    /** A few stray puts cost no item, whatever waits behind it. */
-    private static final int PUTS_SPARED = 10;
-
     private final Strikes strikes = new Strikes();
     private final Flow flow;
     private final Circuit circuit;
@@ -83,12 +80,12 @@ final class Blame {
     /**
      * The end whose item is to go in place of the blamed one, or none.
      *
-     * <p>Beside a put, that is an item which has met {@link #PUTS_SPARED} others and is seen to keep out one that suits this put. What cannot
+     * <p>Beside a put, that is an item which has met {@link Ends#PUTS_SPARED} others and is seen to keep out one that suits this put. What cannot
      * be seen proves nothing, so {@code sampled} gets the sources of which the next verdict needs samples. Between acknowledged items one
      * must go at once, and that is one which has failed before, so no bad item costs more than one good one.
      */
     int overrule(int blamed, Doubt doubt, BitSet sampled) {
-        int spared = isPut(blamed) ? PUTS_SPARED : 1;
+        int spared = isPut(blamed) ? Ends.PUTS_SPARED : 1;
         List<Integer> due = doubt.suspects().stream()
                 .filter(end -> strikes.add(end, flow.item(end), flow.item(blamed)) > spared)
                 .toList();
@@ -104,7 +101,7 @@ final class Blame {
                         .toList())
                 .filter(replaced -> !replaced.isEmpty())
                 .min(Comparator.comparingInt(List::size))
-                .orElse(alternatives.unforeseen ? due : List.of());
+                .orElse(List.of());
         sampled.or(alternatives.sources);
         return first(inTheWay.stream().filter(due::contains).mapToInt(end -> end));
     }

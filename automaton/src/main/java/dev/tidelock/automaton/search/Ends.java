@@ -1,6 +1,5 @@
 package dev.tidelock.automaton.search;
 
-import com.google.protobuf.ByteString;
 import dev.tidelock.model.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +9,8 @@ public interface Ends {
     /** See {@link #groupRoom}. */
     int AMPLE = Integer.MAX_VALUE;
 
-    /** In a {@link #sample}: the source's items keep others from being made, whose values nobody can know yet. */
-    Value UNFORESEEN = new Value(ByteString.copyFromUtf8("\0unforeseen"), true);
+    /** So many puts are refused beside an item before {@linkplain #sample samples} may condemn it. */
+    int PUTS_SPARED = 10;
 
     /** None is ready, and that is certain. */
     Ends IDLE = new Ends() {

@@ -181,7 +181,8 @@ final class Explainer implements View {
         int tried = 0;
         do {
             Colouring candidate = search.colouring;
-            if (candidate.failure != null) {
+            int objector = judge.objection(candidate, Judge.Leniency.REASONS);
+            if (objector == Circuit.NONE && candidate.failure != null) {
                 objections.add(structure("the item is to be set aside, since "
                         + candidate.failure.fault().error()));
                 int[] deadLetters = circuit.deadLetterEnds();
@@ -192,7 +193,6 @@ final class Explainer implements View {
                 search.reject();
                 continue;
             }
-            int objector = judge.objection(candidate, Judge.Leniency.REASONS);
             if (objector == Circuit.NONE) {
                 return List.of();
             }

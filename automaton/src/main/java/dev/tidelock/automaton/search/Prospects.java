@@ -179,7 +179,7 @@ public final class Prospects {
                 mayHaveRival |= isGate(atom) && !circuit.isBorder(atom);
             }
         }
-        if (judged == null || !mayHaveRival || colouring.failure != null) {
+        if (judged == null || !mayHaveRival) {
             return Circuit.NONE;
         }
         if (judge == null) {

@@ -125,7 +125,7 @@ final class SearchAutomaton implements Automaton {
         List<Value> items = alternatives.at(circuit.firstNode(sink)).stream()
                 .map(Alternatives.Option::value)
                 .toList();
-        return new Arrivals(alternatives.unforeseen ? List.of(Ends.UNFORESEEN) : items, alternatives.sources);
+        return new Arrivals(items, alternatives.sources);
     }
 
     @Override
@@ -269,17 +269,23 @@ final class SearchAutomaton implements Automaton {
             if (owed != Circuit.NONE) {
                 return searchFrom(owed, leniency, step, false) || searchFrom(seed, leniency, step, false);
             }
-            if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || !describe(step)) {
+            // To describe a failure counts against its items, so that waits until its step is known to be allowed.
+            boolean judgedFirst = judge != null && candidate.failure != null;
+            if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || (!judgedFirst && !describe(step))) {
                 search.reject();
                 continue;
             }
-            if (judge == null || overruled == null || candidate.failure != null) {
+            if (judge == null || overruled == null) {
                 return true;
             }
             int objection = judge.objection(candidate, leniency);
             if (objection == Circuit.NONE) {
+                if (judgedFirst && !describe(step)) {
+                    search.reject();
+                    continue;
+                }
                 judge.dropUnstableReasons(candidate, leniency);
-                if (step.wantsOptions() && judge.foundNoRival()) {
+                if (candidate.failure == null && step.wantsOptions() && judge.foundNoRival()) {
                     new OptionalTakes(search.flow).addTo(step, judge);
                 }
                 addReasons(judge, judge.foundNoRival(), step);
@@ -337,7 +343,7 @@ final class SearchAutomaton implements Automaton {
         markUsed(step);
         for (int i = 0; i < verdict.reasons.size(); i++) {
             int end = verdict.reasons.get(i);
-            // A use vouches for all that can be read at any other kind of end.
+            // A use or a partner vouches for all that can be read at any other kind of end.
             boolean put = circuit.end(end).kind() == End.Kind.PUT;
             if (!changed.contains(end) || put) {
                 step.relyOn(end, put && maySieve ? sieves().of(end) : null);
@@ -348,6 +354,9 @@ final class SearchAutomaton implements Automaton {
     private void markUsed(Step step) {
         for (int use = 0; use < step.uses(); use++) {
             changed.add(step.end(use));
+        }
+        for (int index = 0; index < step.partners(); index++) {
+            changed.add(step.partner(index));
         }
     }
 

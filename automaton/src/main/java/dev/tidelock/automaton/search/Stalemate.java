@@ -27,14 +27,12 @@ final class Stalemate {
         if (fromSeeds(seeds, Leniency.REASONS, step)) {
             return true;
         }
-        return (anyAllowedAlone() || anyAllowedTogether())
-                ? effects.describe(search.flow, step)
-                : fromSeeds(seeds, Leniency.WAIVER, step);
+        return (anyAllowedAlone() || anyAllowedTogether()) ? describe(step) : fromSeeds(seeds, Leniency.WAIVER, step);
     }
 
     private boolean fromSeeds(IntSet seeds, Leniency leniency, Step step) {
         return IntStream.range(0, seeds.size())
-                .anyMatch(i -> fromSeed(seeds.get(i), () -> allowed(leniency) && effects.describe(search.flow, step)));
+                .anyMatch(i -> fromSeed(seeds.get(i), () -> allowed(leniency) && describe(step)));
     }
 
     private boolean fromSeed(int seed, BooleanSupplier isWanted) {
@@ -78,6 +76,11 @@ final class Stalemate {
     }
 
     private boolean allowed(Leniency leniency) {
-        return search.colouring.failure == null && judge.objection(search.colouring, leniency) == Circuit.NONE;
+        return judge.objection(search.colouring, leniency) == Circuit.NONE;
+    }
+
+    private boolean describe(Step step) {
+        Colouring.Failure failure = search.colouring.failure;
+        return failure == null ? effects.describe(search.flow, step) : effects.setAside(search.flow, failure, step);
     }
 }

@@ -1,22 +1,26 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.model.Value;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was last found out about the items that a source has or is yet to get: see {@link dev.tidelock.automaton.search.Ends#sample}.
+ * What was last found out about the items that a source has or is yet to get: see {@link Ends#sample}.
  * It only decides which item is blamed, so none of it is logged, and the collector may take it.
  */
 public final class Sample {
     /** Each refused put may cost an evaluation for each item. */
-    private static final int MOST_ITEMS = 256;
+    public static final int MOST_ITEMS = 256;
 
     private static final int MOST_BYTES = 256 << 10;
 
@@ -34,6 +38,13 @@ public final class Sample {
     private final LiveEnd end;
     private @Nullable Dated found;
     private @Nullable Dated unserved;
+    private long window;
+    private long windowEnd;
+
+    /** How many windows were asked for while the buffer began at {@link #lookedFrom}. */
+    private long looks;
+
+    private long lookedFrom;
 
     Sample(LiveEnd end) {
         this.end = end;
@@ -47,11 +58,15 @@ public final class Sample {
                 .mapToObj(items);
     }
 
-    /** The first different ones that fit a message, and the last. */
-    public static List<Value> trim(Stream<Value> items) {
+    /** The different ones that fit a message. The last is always among them, and each of the others has a chance. */
+    public static List<Value> trim(Stream<Value> items, RandomGenerator random) {
+        List<Value> all = items.filter(each -> !each.isWithheld()).collect(Collectors.toCollection(ArrayList::new));
+        if (all.stream().mapToLong(Value::size).sum() > MOST_BYTES) {
+            Collections.shuffle(all.subList(0, all.size() - 1), random);
+        }
         List<Value> kept = new ArrayList<>();
         long bytes = 0;
-        for (Value item : items.filter(each -> !each.isWithheld()).toList()) {
+        for (Value item : all) {
             if (bytes > MOST_BYTES && kept.size() > 2) {
                 kept.removeLast();
             }
@@ -61,12 +76,34 @@ public final class Sample {
         return kept.stream().distinct().toList();
     }
 
+    /**
+     * Where to look next in the end's buffer, so that all of it is seen in turn. While a new first item is spared, the place
+     * stays, since what lies there may have condemned the last.
+     */
+    public long nextWindow(long start, long limit) {
+        looks = start == lookedFrom ? looks + 1 : 1;
+        lookedFrom = start;
+        if (looks > Ends.PUTS_SPARED) {
+            window = windowEnd;
+        }
+        if (window < start || window >= limit) {
+            window = start;
+        }
+        return window;
+    }
+
+    /** Ends that window, at the limit or sooner, and says where. */
+    public long endWindow(long limit) {
+        windowEnd = Math.min(window + MOST_ITEMS, limit);
+        return windowEnd;
+    }
+
     /** What waits in the end's lanes, and the last put that gave up, since a writer that polls may never wait at the right moment. */
-    public List<Value> atHand() {
+    public List<Value> atHand(RandomGenerator random) {
         Stream<Value> waiting = Stream.iterate(end.first(), Objects::nonNull, lane -> lane.next)
                 .limit(MOST_ITEMS)
                 .flatMap(lane -> of(lane.cursor, lane.limit(), lane::item));
-        return trim(Stream.concat(Dated.at(unserved, end.history.advances).stream(), waiting));
+        return trim(Stream.concat(Dated.at(unserved, end.history.advances).stream(), waiting), random);
     }
 
     /** A put has timed out or been withdrawn. */

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A sample that the {@link Sampler} has now, or gets in a later turn. It has one listener. */
@@ -21,7 +23,7 @@ final class AwaitedItems {
     }
 
     /** One sample of all the parts, in their order. */
-    static AwaitedItems all(List<AwaitedItems> parts) {
+    static AwaitedItems all(List<AwaitedItems> parts, RandomGenerator random) {
         AwaitedItems whole = parts.isEmpty() ? of(List.of()) : new AwaitedItems();
         List<List<Value>> found = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
         whole.missingParts = parts.size();
@@ -30,11 +32,17 @@ final class AwaitedItems {
             parts.get(place).then(part -> {
                 found.set(place, part);
                 if (--whole.missingParts == 0) {
-                    whole.complete(Sample.trim(found.stream().flatMap(List::stream)));
+                    whole.complete(Sample.trim(found.stream().flatMap(List::stream), random));
                 }
             });
         }
         return whole;
+    }
+
+    AwaitedItems map(UnaryOperator<List<Value>> change) {
+        AwaitedItems changed = new AwaitedItems();
+        then(found -> changed.complete(change.apply(found)));
+        return changed;
     }
 
     void complete(List<Value> found) {

@@ -1,11 +1,11 @@
 package dev.tidelock.engine.shard;
 
-import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Sample;
+import dev.tidelock.engine.keyed.Forecast;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.link.Wire;
@@ -19,7 +19,11 @@ import dev.tidelock.model.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Renews the {@link Sample}s of a part's sources after a refusal whose fault could not be told. It follows the items' way backwards: to
@@ -38,6 +42,7 @@ final class Sampler {
     private final Map<String, KeyedBuffer> keyed;
     private final Buffers buffers;
     private final Map<Long, AwaitedItems> unanswered = new HashMap<>(0);
+    private final SplittableRandom random = new SplittableRandom(0);
 
     Sampler(LivePart part, Map<Integer, AssembledRegion> regions, Map<String, KeyedBuffer> keyed, Buffers buffers) {
         this.part = part;
@@ -73,7 +78,7 @@ final class Sampler {
         int depth = question.getBuffersBack();
         if (!question.getBuffer().isEmpty()) {
             BufferEnd half = buffers.endOfHalf(question.getBuffer());
-            return both(stored(half.store.items()), entering(half, depth));
+            return both(stored(half, 0), entering(half, depth));
         }
         AssembledRegion region = regions.get(regionId);
         Piece home = region == null ? null : region.piece(question.getShard());
@@ -90,7 +95,7 @@ final class Sampler {
             return AwaitedItems.of(sample.items());
         }
         long head = sample.head();
-        List<Value> atHand = sample.atHand();
+        List<Value> atHand = sample.atHand(random);
         if (sample.items().isEmpty()) {
             sample.set(atHand, head);
         }
@@ -112,15 +117,30 @@ final class Sampler {
             return ask(source, source.piece.route, about(source, depth));
         }
         KeyedBuffer table = keyed.get(end.buffer.name());
-        return both(stored(end.store.items()), table == null ? before(end, depth + 1) : inside(table, depth + 1));
+        return both(stored(end, 0), table == null ? before(end, depth + 1) : inside(table, end, depth + 1));
     }
 
-    /** What a join or a worker will make of an item cannot be known. Only while the buffer is full does its output keep that back. */
-    private AwaitedItems inside(KeyedBuffer buffer, int depth) {
+    private AwaitedItems inside(KeyedBuffer buffer, BufferEnd output, int depth) {
         if (buffer.store.definition instanceof Primitive.Delay) {
-            return both(stored(buffer.firstInlet().store.items()), before(buffer.firstInlet(), depth));
+            return through(buffer, 0, depth);
         }
-        return AwaitedItems.of(buffer.fullness() == 1 ? List.of(Ends.UNFORESEEN) : List.of());
+        Items given = output.store.items();
+        if (given.loadedEnd() <= given.start()) {
+            return AwaitedItems.of(List.of());
+        }
+        Value present = given.at(given.start());
+        Primitive.Keyed definition = buffer.store.definition;
+        return AwaitedItems.all(
+                IntStream.range(0, Forecast.inputs(definition))
+                        .mapToObj(input -> through(buffer, input, depth)
+                                .map(items -> Forecast.of(definition, present, input, items)))
+                        .toList(),
+                random);
+    }
+
+    private AwaitedItems through(KeyedBuffer buffer, int input, int depth) {
+        BufferEnd inlet = buffer.inlet(input);
+        return both(stored(inlet, buffer.firstUnbegun()), before(inlet, depth));
     }
 
     private AwaitedItems before(BufferEnd reading, int depth) {
@@ -149,42 +169,61 @@ final class Sampler {
         var negotiation = ((AssembledRegion) sink.region).negotiation();
         var found = new AwaitedItems();
         Runnable secondLook =
-                () -> negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream())));
+                () -> negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream(), random)));
         negotiation.findArrivals(sink, (_, sources) -> {
             List<AwaitedItems> samples =
                     sources.stream().map(source -> ofSource(source, depth)).toList();
-            AwaitedItems.all(samples).then(_ -> secondLook.run());
+            AwaitedItems.all(samples, random).then(_ -> secondLook.run());
         });
         return found;
     }
 
-    private AwaitedItems stored(Items items) {
-        var loaded = AwaitedItems.of(Sample.trim(Sample.of(items.start(), items.loadedEnd(), items::at)));
-        return items.loadedEnd() == items.end()
-                ? loaded
-                : both(loaded, both(read(items, items.loadedEnd()), read(items, items.end() - 1)));
+    /** The first items, a window that moves through the rest, and the newest. */
+    private AwaitedItems stored(BufferEnd end, long notBefore) {
+        Items items = end.store.items();
+        long start = Math.max(items.start(), notBefore);
+        if (start >= items.end()) {
+            return AwaitedItems.of(List.of());
+        }
+        Sample sample = end.sample();
+        return AwaitedItems.all(
+                List.of(
+                        AwaitedItems.of(Sample.trim(Sample.of(start, items.loadedEnd(), items::at), random)),
+                        read(items, sample.nextWindow(start, items.end()), sample::endWindow),
+                        read(items, items.end() - 1, limit -> limit)),
+                random);
     }
 
-    /** The item at the index, and if it is on disk the rest of its chunk. */
-    private AwaitedItems read(Items items, long index) {
-        Segment segment = items.unloadedAt(index);
+    /** The items from an index on. {@code stop} is told where the chunk or the memory that holds them ends, and says where to stop. */
+    private AwaitedItems read(Items items, long from, LongUnaryOperator stop) {
+        Segment segment = items.unloadedAt(from);
         if (segment == null) {
-            return AwaitedItems.of(List.of(items.at(index)));
+            long loaded = LongStream.range(from, items.end())
+                    .limit(Sample.MOST_ITEMS)
+                    .takeWhile(index -> items.unloadedAt(index) == null)
+                    .count();
+            return AwaitedItems.of(Sample.trim(Sample.of(from, stop.applyAsLong(from + loaded), items::at), random));
         }
-        long first = index - segment.origin();
+        long origin = segment.origin();
         var read = new AwaitedItems();
         part.context
                 .host
                 .chunks()
                 .read(
                         segment.chunk(),
-                        all -> read.complete(Sample.trim(Sample.of(first, all.size(), each -> all.get((int) each)))),
+                        all -> read.complete(Sample.trim(
+                                Sample.of(
+                                        from,
+                                        stop.applyAsLong(segment.start()
+                                                + segment.ownOf(all).size()),
+                                        index -> all.get((int) (index - origin))),
+                                random)),
                         () -> read.complete(List.of()));
         return read;
     }
 
-    private static AwaitedItems both(AwaitedItems older, AwaitedItems newer) {
-        return AwaitedItems.all(List.of(older, newer));
+    private AwaitedItems both(AwaitedItems older, AwaitedItems newer) {
+        return AwaitedItems.all(List.of(older, newer), random);
     }
 
     private static Messages.Sampling.Builder about(LiveEnd end, int depth) {

@@ -247,6 +247,91 @@ class BlameTest {
     }
 
     @Test
+    void badPutsCostAFullJoinNothing() {
+        Booking booking = new Booking("sync(request, a) sync(free, x[1]) sync(free, x[2]) "
+                + "join<\"value\", \"1d\", 2>(x[1..2], b, late) syncdrain(late, late) "
+                + binop("a + b.key + b.items[1]"));
+        booking.free("1", "2", "3");
+
+        booking.request("'1'", 40);
+        booking.request("10", 3);
+
+        assertThat(booking.booked.taken).containsExactly(json("12"), json("14"), json("16"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9})
+    void aBadJobKeepsNoGoodOneFromWork(int places) {
+        Booking booking = new Booking("sync(request, a) jobs<\"0\", \"1d\", 1, " + places
+                + ">(free, b, r, o, o) syncdrain(o, o) " + "filter<\"false\">(free, r) " + binop("a + b.job"));
+        booking.free("'x'", "2");
+
+        booking.request("1", 12);
+
+        assertThat(booking.deadLetters.taken).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 0", "free=1, 0", "'', 2000", "'', 30000"})
+    void aLongRunOfBadItemsGoesForAGoodOneInItsMiddle(String placement, int padding) {
+        Booking booking = new Booking("sync(request, a) fifo<9999>(free, b) " + binop("a + b.n"), placement);
+        for (int i = 0; i < 1500; i++) {
+            booking.pool.put(
+                    value("{'n': %s, 'pad': '%s'}".formatted(i / 100 == 7 ? i : "'" + i + "'", "x".repeat(padding))));
+            booking.cluster.run(2);
+        }
+
+        booking.request("1", 80);
+
+        assertThat(booking.deadLetters.taken).hasSizeGreaterThanOrEqualTo(padding == 0 ? 5 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'n': null}"})
+    void aKeyBlamesTheItemThatItReads(String bad) {
+        Booking booking = new Booking(DIRECT + "binop<\"[a, b]\">(a, b, x[1]) sync(x[1], x[2]) "
+                + "join<\"value[1].n\", \"1d\", 9>(x[1..2], c, late) syncdrain(late, late)");
+        booking.request("1", 1);
+
+        booking.free(bad, "{'n': 2}");
+
+        assertThat(booking.deadLetters.taken).containsExactly(value(bad));
+        assertThat(booking.booked.taken).hasSize(1);
+    }
+
+    @Test
+    void aResultBlamesTheItemThatBroughtItsBadTicket() {
+        Booking booking =
+                new Booking(DIRECT + "binop<\"{'ticket': b, 'value': a}\">(a, b, r) filter<\"false\">(free, i) "
+                        + "jobs<\"\", \"1d\", 1, 9>(i, c, r, c, c)");
+        booking.request("1", 1);
+
+        booking.free("'no ticket'");
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("'no ticket'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "high=1", "low=1", "b=1", "high=1 low=2"})
+    void aStepThatAPriorityForbidsCondemnsNothing(String placement) {
+        Booking booking = new Booking(
+                "filter<\"value\">(request, h) filter<\"!value\">(request, l) fifo1(h, high) fifo1(l, low) "
+                        + "prioritymerger(high, low, a) fifo1(free, b) " + binop("a ? b.plug : b.yard"),
+                placement);
+        booking.request("false", 1);
+        booking.request("true", 1);
+        booking.cluster.run(100);
+
+        booking.free("{'plug': 7}");
+        booking.cluster.run(100);
+        assertThat(booking.booked.taken).containsExactly(json("7"));
+
+        booking.free("{'plug': 8}");
+        booking.cluster.run(100);
+        assertThat(booking.deadLetters.taken).containsExactly(value("{'plug': 8}"));
+    }
+
+    @Test
     void aQueuedItemThatSuitsNoneOfThePoolCostsItOneAtMost() {
         Booking booking = new Booking(QUEUED + binop("a + b"));
         booking.free("1", "2", "3", "4");

@@ -101,7 +101,9 @@ class AgreementTest {
             }
         }
         World other = new World(world.deployment(), world.state(), pending);
-        if (!pending.equals(world.pending())) {
+        if (step.refusal() != null || step.fault() != null) {
+            checkRestCouldFire(other, ends.get(step.end(0)));
+        } else if (!pending.equals(world.pending())) {
             assertThat(allowed(other, region, false))
                     .as("planned in %s%nand fired with %s", world, pending)
                     .contains(new Effect(served, world.effect(step, ends).next()));
@@ -223,8 +225,7 @@ class AgreementTest {
                     .as("%s", world)
                     .singleElement()
                     .matches(put -> reference.mayFail(world.state(), put));
-            checkRestCouldFire(
-                    world, reference.wiring().portNode(reference.wiring().port(first.name())));
+            checkRestCouldFire(world, first);
         } else if (last.kind() == End.Kind.PUSH && last.node() == End.NO_NODE) {
             cases.count("dead letter");
             assertThat(step.value(1)).isEqualTo(world.offers(first).getFirst());
@@ -232,9 +233,8 @@ class AgreementTest {
                 assertThat(reference.deadLetters(world.state()))
                         .as("%s", world)
                         .contains(world.deployment().buffer(first.name()));
-                int exit = reference.wiring().outputs(world.deployment().buffer(first.name()))[0];
-                checkRestCouldFire(world, reference.wiring().node(exit));
             }
+            checkRestCouldFire(world, first);
         } else {
             cases.count(step.reasons() > 0 ? "step with reasons" : "step");
             if (!allowed(world, region, true).contains(effect)) {
@@ -251,7 +251,14 @@ class AgreementTest {
         return effect;
     }
 
-    private static void checkRestCouldFire(World world, int node) {
+    private static void checkRestCouldFire(World world, End blamed) {
+        if (blamed.kind() == End.Kind.CELL) {
+            return;
+        }
+        var wiring = world.deployment().reference.wiring();
+        int node = blamed.kind() == End.Kind.PUT
+                ? wiring.portNode(wiring.port(blamed.name()))
+                : wiring.node(wiring.outputs(world.deployment().buffer(blamed.name()))[0]);
         assertThat(world.deployment().reference.failsInAReadyFlow(world.state(), world.pending(), node))
                 .as("the rest of the step could fire in %s", world)
                 .isTrue();

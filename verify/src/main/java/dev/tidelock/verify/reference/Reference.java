@@ -84,13 +84,17 @@ public final class Reference {
                 .toList();
     }
 
-    /** Whether an expression fails in a flow through the node, for which all the ports and buffers are ready. */
+    /** Whether an expression fails in a flow through the node, for which all the ports and buffers are ready, and which no priority forbids. */
     public boolean failsInAReadyFlow(State state, Collection<Request> pending, int node) {
         Tables setting = new Tables(wiring, state, List.copyOf(pending));
         List<Table> tables = setting.ofRegion(node);
+        List<Step> candidates = candidates(setting, tables);
+        boolean waived = allowed(tables, candidates).stream()
+                .allMatch(step -> passesOverPriority(step.wires(), candidates, tables));
         return Transition.product(tables).stream()
                 .filter(transition -> transition.flow().stream().anyMatch(wire -> wiring.node(wire) == node))
-                .anyMatch(transition -> new DataFlow(setting, tables, transition).fails());
+                .anyMatch(transition -> new DataFlow(setting, tables, transition).fails()
+                        && (waived || !passesOverPriority(transition.flow(), candidates, tables)));
     }
 
     private List<Step> inEveryRegion(State state, Collection<Request> pending, boolean allowedOnly) {
@@ -106,14 +110,18 @@ public final class Reference {
             if (!done.get(wiring.region(node))) {
                 done.set(wiring.region(node));
                 List<Table> tables = setting.ofRegion(node);
-                List<Step> candidates = Transition.product(tables).stream()
-                        .flatMap(transition -> new DataFlow(setting, tables, transition).candidate().stream())
-                        .distinct()
-                        .toList();
+                List<Step> candidates = candidates(setting, tables);
                 steps.addAll(allowedOnly ? allowed(tables, candidates) : candidates);
             }
         }
         return steps;
+    }
+
+    private static List<Step> candidates(Tables setting, List<Table> tables) {
+        return Transition.product(tables).stream()
+                .flatMap(transition -> new DataFlow(setting, tables, transition).candidate().stream())
+                .distinct()
+                .toList();
     }
 
     private List<Step> allowed(List<Table> tables, List<Step> candidates) {
@@ -121,7 +129,7 @@ public final class Reference {
                 .filter(step -> !losesNeedlessly(step, candidates))
                 .toList();
         List<Step> respectful = thrifty.stream()
-                .filter(step -> !passesOverPriority(step, candidates, tables))
+                .filter(step -> !passesOverPriority(step.wires(), candidates, tables))
                 .toList();
         return respectful.isEmpty() ? thrifty : respectful;
     }
@@ -145,14 +153,14 @@ public final class Reference {
                                         .containsAll(step.served().keySet())));
     }
 
-    private boolean passesOverPriority(Step step, List<Step> candidates, List<Table> tables) {
+    private boolean passesOverPriority(BitSet wires, List<Step> candidates, List<Table> tables) {
         return channels(primitive -> primitive instanceof Primitive.PriorityMerger)
-                .filter(merger -> step.wires().get(wiring.inputs(merger)[1]))
+                .filter(merger -> wires.get(wiring.inputs(merger)[1]))
                 .map(merger -> wiring.inputs(merger)[0])
                 .filter(high ->
                         candidates.stream().anyMatch(other -> other.wires().get(high)))
-                .anyMatch(high -> !new Reasons(tables, step.wires(), (table, row) -> usable(table, row, candidates))
-                        .fromNode(high));
+                .anyMatch(high ->
+                        !new Reasons(tables, wires, (table, row) -> usable(table, row, candidates)).fromNode(high));
     }
 
     /** A blocked reader is no reason to refuse an item that the filter would drop. */

@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""Only the item at fault is blamed, also if a bad item is stored behind a good one.
+
+A pool of numbers holds 1 and, by mistake, "x". Twenty texts are put to be added to its items. The 1 must not become a
+dead letter. `--control` stores 2 in place of the "x".
+"""
+
+import time
+
+from harness.cluster import Cluster, Verdict, options, run
+
+BODY = '(in, add, out) { fifo<10>(in, pool) binop<"a + b">(add, pool, sum) fifo<10>(sum, out) }'
+
+
+def case() -> Verdict:
+    args = options(control=False)
+    with Cluster(1, heap="256m") as c:
+        c.deploy("c", BODY, parts="import reo.binop;")
+        c.put("c/in", "writer", 1, 1).check()
+        c.put("c/in", "writer", 2, 2 if args.control else "x").check()
+        for seq in range(1, 21):
+            c.put("c/add", "bad", seq, "1", timeoutMs=200)
+            time.sleep(0.05)
+        dead = c.drain("c/dead-letter")[0]
+    return 1 not in dead, f"the dead letters are {dead}"
+
+
+run(case)

@@ -1,0 +1,12 @@
+# A bad item costs its good neighbour (open)
+
+**Found by** a model that read the manual's limits, with `faults/faithful/bad_item_costs_good_neighbour.py`. With `1` and `"x"` stored, eleven puts of texts at `a + b` make the `1` a dead letter.
+
+**Cause.** Nothing in a connector says which type is right.
+
+**No fix keeps both promises.** Take a second user, who joins texts and stored the `1` by mistake. Definition, items and requests are the same, byte for byte. For the first user the `1` must stay, since it is not at fault.
+For the second it must go, or it wedges the connector. One run cannot do both. The letter is the lesser harm, since `dead retry` returns it.
+
+**What would narrow it.** The expression's last success tells the two apart, but only its leader remembers that. Logging it is not built: it would change the format, and add a write to such steps.
+
+**Test.** The script, which is expected to fail.
