@@ -23,9 +23,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a shard's engine for one term, on a strand of the server's loop. */
 public final class EngineHost implements Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(EngineHost.class);
 
     /** What a host needs from the server around it. */
     interface Surroundings {
