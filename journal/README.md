@@ -81,6 +81,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Chunks before snapshots](chunks-before-snapshots.md): keeping each item on two disks while copies catch up.
 - [Backlogs in moves, changes and backups](backlogs-in-transit.md): the files travel too.
 - [The disk's limits](disk-limits.md): holding writers back before a disk fills.
+- [A limit stops only new work](limits-stop-new-work.md): enclosing the buffers on the way of a backlog.
 - [Showing backlogs](showing-backlogs.md): what an operator sees.
 
 ## Clients

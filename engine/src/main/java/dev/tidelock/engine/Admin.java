@@ -173,16 +173,16 @@ public interface Admin {
      */
     void limitMemory(long bytes, long stepBytes);
 
-    /** The parts whose connectors limit their backlogs. */
+    /** The parts whose connectors limit their backlogs, or go on in other parts. */
     List<BacklogUse> backlogUses();
 
     /**
      * Sets the {@link StorageLimit}s of the parts that are here now, for this term.
      *
      * @param bufferDiskBytes what any one buffer may keep in chunks
-     * @param partBytes by deployment, what the buffers of its part may hold; the other parts keep their limits
+     * @param others by deployment, one use for each of its other parts; a part that is left out keeps what it has heard
      */
-    void limitBacklogs(long bufferDiskBytes, Map<Long, Long> partBytes);
+    void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others);
 
     /** Running totals since the term began, by name, such as {@code steps} and {@code rounds}. */
     Map<String, Long> counters();

@@ -56,6 +56,16 @@ public interface Ends {
         return AMPLE;
     }
 
+    /**
+     * Whether a limit keeps an item from that ready sink, which is then not {@linkplain #certain certain}. Its automaton is woken when that may have changed.
+     *
+     * @param origin the end that the item comes from, or negative
+     * @param item null if it is not known
+     */
+    default boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        return false;
+    }
+
     /** Whether a lossy sink has no room, as far as is known. Its automaton is woken when it gets some. */
     boolean drops(int end);
 

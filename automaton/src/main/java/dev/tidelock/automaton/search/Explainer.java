@@ -22,7 +22,7 @@ final class Explainer implements View {
     private final View actual;
     private final IntSet supposed;
 
-    /** The inputs of joins that have had no room for an item. */
+    /** The sinks that have had no room for an item. */
     private final BitSet refusing = new BitSet(0);
 
     private final Effort effort = new Effort();
@@ -42,6 +42,15 @@ final class Explainer implements View {
     @Override
     public boolean usable(int terminal) {
         return supposed.contains(terminal) || actual.usable(terminal);
+    }
+
+    @Override
+    public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        boolean keeps = !supposed.contains(sink) && actual.keepsOut(sink, origin, item);
+        if (keeps) {
+            refusing.set(sink);
+        }
+        return keeps;
     }
 
     @Override

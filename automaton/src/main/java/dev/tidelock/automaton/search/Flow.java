@@ -239,7 +239,7 @@ final class Flow {
         int atom = circuit.atomOf[wire];
         switch (circuit.kind[atom]) {
             case SINK -> {
-                if (usable(atom)) {
+                if (usable(atom) && !keepsOut(atom, node)) {
                     colouring.setMode(atom, 0, cause);
                 } else {
                     fail(cause, node);
@@ -283,6 +283,19 @@ final class Flow {
             }
             case SOURCE, CELL, SPOUT -> throw new IllegalStateException("an input on " + circuit.kind[atom]);
         }
+    }
+
+    private boolean keepsOut(int sink, int node) {
+        int origin = colouring.origin[node] < circuit.ends ? colouring.origin[node] : Circuit.NONE;
+        Value item = colouring.value(node);
+        if (sink >= circuit.ends || !view.keepsOut(sink, origin, View.unknown(item) ? null : item)) {
+            return false;
+        }
+        colouring.reads.add(sink);
+        if (origin != Circuit.NONE) {
+            colouring.reads.add(origin);
+        }
+        return true;
     }
 
     private boolean mustPass(int atom) {

@@ -218,6 +218,11 @@ public final class Prospects {
         }
 
         @Override
+        public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+            return actual.ready(sink) && actual.keepsOut(sink, origin, item);
+        }
+
+        @Override
         public int groupRoom(int end, Value item) {
             return actual.ready(end) ? actual.groupRoom(end, item) : AMPLE;
         }

@@ -428,6 +428,11 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
+        public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+            return ends.keepsOut(sink, origin, item);
+        }
+
+        @Override
         public int groupRoom(int end, Value item) {
             return ends.groupRoom(end, item);
         }

@@ -67,7 +67,7 @@ final class StepCache {
         }
         effort.spend(ends.length);
         for (int end : ends) {
-            if (!view.usable(end)) {
+            if (!view.usable(end) || view.keepsOut(end, origin, item)) {
                 return null;
             }
         }

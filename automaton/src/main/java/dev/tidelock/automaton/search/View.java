@@ -30,6 +30,11 @@ public interface View {
         return Ends.AMPLE;
     }
 
+    /** See {@link Ends#keepsOut}. */
+    default boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        return false;
+    }
+
     /** Whether a lossy sink would lose what it got. */
     default boolean drops(int sink) {
         return false;
@@ -46,6 +51,11 @@ public interface View {
         @Override
         public boolean usable(int terminal) {
             return terminal < circuit.ends && ends.ready(terminal);
+        }
+
+        @Override
+        public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+            return ends.keepsOut(sink, origin, item);
         }
 
         @Override

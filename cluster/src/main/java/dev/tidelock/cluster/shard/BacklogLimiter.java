@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.shard;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BacklogLimiter {
     private static final Duration SHARE_EVERY = Duration.ofMillis(200);
+
+    /** A part with no limit of its own may lie on the way of a backlog that has filled another's disk. */
+    private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(5);
+
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** Asks a server that runs a copy of this shard how many more bytes of backlogs its disk can take. */
@@ -53,6 +56,7 @@ public final class BacklogLimiter {
     private final Copy copy;
     private final EngineHost host;
     private final Copy.Context context;
+    private final Stopwatch sinceAskedAll = Stopwatch.createStarted();
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
     private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
@@ -75,7 +79,11 @@ public final class BacklogLimiter {
                 shard -> isStopped(copies.get(shard))
                         ? new Allowance(Long.MAX_VALUE, Long.MAX_VALUE)
                         : new Allowance(copies.space().mostBufferBytes(), MemoryPlan.OF_PROCESS.heapBytes()));
-        calls.serve(USES, shard -> usesAt(copies.requireHost(shard)));
+        calls.serve(
+                USES,
+                shard -> new Uses(usesAt(copies.requireHost(shard)).all().stream()
+                        .filter(BacklogUse::matters)
+                        .toList()));
     }
 
     /** The shard goes on without a copy whose disk has failed or filled up altogether. */
@@ -107,17 +115,25 @@ public final class BacklogLimiter {
         askAllowances();
         copy.fitHeap(least(Allowance::heapBytes));
         long bufferDiskBytes = least(Allowance::bufferDiskBytes);
-        Map<Long, Long> partBytes = new HashMap<>();
+        boolean asksAll = sinceAskedAll.elapsed().compareTo(ASK_ALL_EVERY) > 0;
+        if (asksAll) {
+            sinceAskedAll.reset().start();
+        }
+        Map<Long, List<BacklogUse>> heard = new HashMap<>();
         Set<Integer> neighbours = new HashSet<>();
         for (BacklogUse use : usesAt(host).all()) {
             Set<Integer> others = otherShards(use);
-            if (!others.isEmpty()) {
+            List<BacklogUse> uses =
+                    others.stream().map(shard -> useAt(shard, use)).toList();
+            if (asksAll || use.matters() || uses.stream().anyMatch(BacklogUse::matters)) {
                 neighbours.addAll(others);
-                share(use, others).ifPresent(bytes -> partBytes.put(use.deployment(), bytes));
+            }
+            if (!others.isEmpty() && elsewhere.keySet().containsAll(others)) {
+                heard.put(use.deployment(), uses);
             }
         }
         neighbours.forEach(this::askUses);
-        host.submit(0, engine -> engine.admin().limitBacklogs(bufferDiskBytes, partBytes));
+        host.submit(0, engine -> engine.admin().limitBacklogs(bufferDiskBytes, heard));
         Duration life = DiskSpace.lifeOf(allowances.isEmpty() ? 0 : bufferDiskBytes);
         return neighbours.isEmpty() ? life : Comparators.min(life, SHARE_EVERY);
     }
@@ -151,17 +167,13 @@ public final class BacklogLimiter {
                 .collect(Collectors.toSet());
     }
 
-    /** Empty until each of the other shards has answered, or failed to. */
-    private OptionalLong share(BacklogUse own, Set<Integer> others) {
-        if (!elsewhere.keySet().containsAll(others)) {
-            return OptionalLong.empty();
-        }
-        long othersBytes = Maps.filterKeys(elsewhere, others::contains).values().stream()
-                .flatMap(uses -> uses.all().stream())
+    /** What that shard last said of its part of the same deployment. */
+    private BacklogUse useAt(int shard, BacklogUse own) {
+        return elsewhere.getOrDefault(shard, new Uses(List.of())).all().stream()
                 .filter(use -> use.deployment() == own.deployment())
-                .mapToLong(BacklogUse::bytes)
-                .sum();
-        return OptionalLong.of(own.bytes() + (own.maxBytes() - own.bytes() - othersBytes) / (1 + others.size()));
+                .findAny()
+                .orElseGet(
+                        () -> new BacklogUse(own.connector(), own.deployment(), 0, own.maxBytes(), false, List.of()));
     }
 
     private void askUses(int shard) {

@@ -14,6 +14,7 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.Account;
+import dev.tidelock.engine.part.BacklogQuota;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.part.Occupant;
 import dev.tidelock.engine.store.Effect;
@@ -78,6 +79,12 @@ public final class BufferEnd extends OwnEnd {
 
     /** Null while it is empty. */
     private @Nullable Growth growth;
+
+    /** See {@link Enclosure}. */
+    private boolean enclosed;
+
+    /** A limit of storage on this shard keeps new items out. Only at an end that is weighed. */
+    private boolean closed;
 
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
@@ -183,6 +190,16 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
+    public boolean awaits(@Nullable Value item) {
+        return item == null ? isJoinInput() : coupling != null && coupling.isPartner(item);
+    }
+
+    @Override
+    public boolean mayAwait(@Nullable Value item) {
+        return awaits(coupling != null && coupling.isCrowded() ? null : item);
+    }
+
+    @Override
     public boolean isBlockedBriefly() {
         return (isStale()
                         ? isDecidedSoon() && Arrays.stream(affecting).allMatch(BufferEnd::isDecidedSoon)
@@ -220,7 +237,7 @@ public final class BufferEnd extends OwnEnd {
                 && (coupling == null || coupling.isExact())
                 && yielding == null
                 && !awaitsDisk()
-                && !(kind() == End.Kind.PUSH && isOverLimit());
+                && !(kind() == End.Kind.PUSH && (isOverLimit() || takesOnlyBacklog));
     }
 
     /**
@@ -279,6 +296,39 @@ public final class BufferEnd extends OwnEnd {
         return weight != null && weight.isOverLimit();
     }
 
+    @Override
+    public boolean holdsWritersBack() {
+        return closed || isOverLimit();
+    }
+
+    @Override
+    public void enclose(boolean isEnclosed) {
+        super.enclose(isEnclosed);
+        enclosed = isEnclosed;
+    }
+
+    /** To be called when all of the part's ends have been told whether they are {@linkplain #enclose enclosed}. */
+    void limitsChanged() {
+        judgeStorage();
+        if (coupling != null && twin != null) {
+            twin.changed();
+        }
+    }
+
+    void judgeStorage() {
+        boolean closes = weight != null
+                && (coupling == null
+                        ? storageLimit() != null
+                        : region.part.backlog.limitOf(store) != null || coupling.isAtLimit());
+        boolean refuses = kind() == End.Kind.PUSH
+                && (closes || (half instanceof BufferHalf.Writing writing && writing.isOtherClosed()));
+        if (closed != closes || takesOnlyBacklog != refuses) {
+            closed = closes;
+            takesOnlyBacklog = refuses;
+            review();
+        }
+    }
+
     /** Whether its loose items have all the memory that they may. The disk mends that, with no help from a reader. */
     public boolean awaitsSealing() {
         return weight == null
@@ -288,7 +338,8 @@ public final class BufferEnd extends OwnEnd {
 
     /** Null unless one of those limits holds back its writers. */
     public @Nullable StorageLimit storageLimit() {
-        return region.part.backlog.limitOf(store.items());
+        StorageLimit own = region.part.backlog.limitOf(store);
+        return own == null && enclosed ? region.part.backlog.connectorLimit() : own;
     }
 
     /** Whether items that the other half holds should stay there. A change needs them to cross, and that adds to no backlog. */
@@ -302,8 +353,8 @@ public final class BufferEnd extends OwnEnd {
             return twin == null ? 0 : twin.fullness();
         }
         double places = (double) store.items().size() / buffer.capacity();
-        double bytes = isOverLimit() ? 1 : (double) store.items().looseBytes() / Limits.BUFFER_BYTES;
-        return Math.min(1, Doubles.max(places, bytes, region.part.backlog.shareOf(store.items())));
+        double bytes = holdsWritersBack() ? 1 : (double) store.items().looseBytes() / Limits.BUFFER_BYTES;
+        return Math.min(1, Doubles.max(places, bytes, region.part.backlog.shareOf(store)));
     }
 
     /** How long the first item has been on this side of the buffer, or 0. It may be a second, or a tenth, too much. */
@@ -327,7 +378,7 @@ public final class BufferEnd extends OwnEnd {
 
     /** Whether its items, on this shard, are at a limit other than places. */
     public boolean isHeldBack() {
-        return isOverLimit() || (twin != null && twin.isOverLimit());
+        return holdsWritersBack() || (twin != null && twin.holdsWritersBack());
     }
 
     /** As {@link #delay()}, for a buffer that has more than this end's queue. */
@@ -527,6 +578,7 @@ public final class BufferEnd extends OwnEnd {
 
         private long listBytes;
         private long backlogBytes;
+        private boolean isBacklog;
 
         Weight() {
             super(region.part, Budget.Kind.LOOSE_ITEMS);
@@ -535,8 +587,16 @@ public final class BufferEnd extends OwnEnd {
         /** Returns whether {@link #isOverLimit} has changed. */
         boolean weigh() {
             var items = store.items();
-            region.part.backlog.add(items.bytes() - backlogBytes);
-            backlogBytes = items.bytes();
+            BacklogQuota quota = region.part.backlog;
+            quota.add(store.liveBytes() - backlogBytes);
+            backlogBytes = store.liveBytes();
+            if (isBacklog != quota.isLong(store)) {
+                isBacklog = !isBacklog;
+                quota.reviewSoon();
+            }
+            if (isBacklog || closed || quota.applies()) {
+                judgeStorage();
+            }
             boolean isLong = items.hasChunks()
                     || items.heapBytes() > region.context.host.chunks().headBytes();
             if (pager != null || (isLong && (isSplit() || twin != null))) {
@@ -555,7 +615,7 @@ public final class BufferEnd extends OwnEnd {
 
         @Override
         protected boolean hasRoom() {
-            return hasMemory() && storageLimit() == null;
+            return hasMemory() && !region.part.backlog.isOverdrawn(store);
         }
 
         @Override
@@ -563,7 +623,7 @@ public final class BufferEnd extends OwnEnd {
             return Longs.min(
                     super.roomBytes(),
                     Limits.BUFFER_BYTES - store.items().looseBytes(),
-                    region.part.backlog.roomBytes(store.items()));
+                    region.part.backlog.roomBytes(store));
         }
 
         boolean hasMemory() {

@@ -7,6 +7,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.model.End;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 
 /**
@@ -100,6 +101,9 @@ abstract sealed class BufferHalf {
         /** No item may leave until this record is saved, since it says what their numbers mean. */
         private long numberingRecord;
 
+        /** While the reading half takes only items of a backlog, it has places for those below this index. */
+        private OptionalLong backlogLimit = OptionalLong.empty();
+
         private boolean mayRenumber;
         private boolean trustsCredit;
         private boolean heard;
@@ -150,7 +154,11 @@ abstract sealed class BufferHalf {
 
         /** It has places for the items below this index. */
         long limit() {
-            return trustsCredit ? end.store.credit().limit() : 0;
+            return trustsCredit ? backlogLimit.orElse(end.store.credit().limit()) : 0;
+        }
+
+        boolean isOtherClosed() {
+            return backlogLimit.isPresent();
         }
 
         long sent() {
@@ -170,6 +178,7 @@ abstract sealed class BufferHalf {
         boolean cancelCredit() {
             boolean had = end.store.credit().limit() > 0;
             save(0, end.store.credit().offset());
+            backlogLimit = OptionalLong.empty();
             end.lane.refresh();
             return had;
         }
@@ -196,6 +205,10 @@ abstract sealed class BufferHalf {
             unsentFrom = Effect.Credit.UNMARKED;
             trustsCredit = true;
             save(limit, offset);
+            backlogLimit = credit.getBacklogPlaces() > 0
+                    ? OptionalLong.of(limit + credit.getBacklogPlaces())
+                    : OptionalLong.empty();
+            end.judgeStorage();
             notePeerRecovery(credit.getOwnRecovery());
             if (offset != before.offset() || before.unsentFrom() != Effect.Credit.UNMARKED) {
                 numberingRecord = context.openRecord();
@@ -302,10 +315,12 @@ abstract sealed class BufferHalf {
         @Override
         void report() {
             awaitsThaw = (awaitsThaw || skipped) && !end.region.part.isRunning();
+            long limit = end.holdsWritersBack() ? end.store.items().end() : end.placesLimit();
             Messages.Credit.Builder credit = Messages.Credit.newBuilder()
                     .setBuffer(end.buffer.name())
                     .setReceived(end.store.items().end())
-                    .setLimit(end.placesLimit())
+                    .setLimit(limit)
+                    .setBacklogPlaces(Math.max(0, end.placesLimit() - limit))
                     .setPaused(end.refusesCrossing() || awaitsThaw)
                     .setSkipped(skipped)
                     .setRewinds(rewinds)

@@ -30,6 +30,7 @@ public final class Buffers {
             }
         }
         Rings.mark(ends);
+        part.backlog.watch(new Enclosure(part, ends)::review);
         long dueNanos = part.context.nowNanos + WORD_DUE_NANOS;
         if (!withUnusedCredit().isEmpty()) {
             part.context.timers.after(0, () -> reviewSavedCredit(part, dueNanos));

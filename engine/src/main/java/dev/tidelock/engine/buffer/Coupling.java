@@ -10,6 +10,12 @@ public interface Coupling {
     /** See {@link dev.tidelock.automaton.search.Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
     int groupRoom(Value item);
 
+    /** Whether the item would join a group that is open. Any thread may ask, and then gets only a guess. */
+    boolean isPartner(Value item);
+
+    /** Whether an input must take no new work, since a queue behind it has met a limit of storage. */
+    boolean isAtLimit();
+
     /** Whether an item that it does not accept may be accepted as soon as the steps under way are over. */
     boolean isCrowded();
 

@@ -81,6 +81,12 @@ public abstract class LiveEnd {
     /** For a buffer's reading end: its items may come back to it within this shard. */
     public boolean onRing;
 
+    /** For a sink, while its connector is at a limit of storage: it takes only items of an end that {@link #givesBacklog}. */
+    public boolean takesOnlyBacklog;
+
+    /** For a source or cell, while its connector is at such a limit: it is closed to new items, so its own may move on. */
+    public boolean givesBacklog;
+
     public @Nullable Chain owner;
 
     /** The number of the last round to hold the end. */
@@ -94,6 +100,7 @@ public abstract class LiveEnd {
     public boolean busy;
     public boolean offeredBlocked;
     public boolean offeredWanted;
+    public boolean offeredBacklog;
     public boolean releaseIsAwaited;
     public boolean contentUnreported;
     public boolean loanUnreported;
@@ -208,6 +215,16 @@ public abstract class LiveEnd {
     /** The most that {@link #groupRoom} may be as soon as the steps under way are over. */
     public int comingGroupRoom(Value item) {
         return Ends.AMPLE;
+    }
+
+    /** Whether an item that is not known, or this one, may be a partner at a join. It gets in even if the end {@link #takesOnlyBacklog}. */
+    public boolean awaits(@Nullable Value item) {
+        return false;
+    }
+
+    /** As {@link #awaits}, once the steps under way are over. */
+    public boolean mayAwait(@Nullable Value item) {
+        return false;
     }
 
     /** The size of the largest value for which a cell has memory. */

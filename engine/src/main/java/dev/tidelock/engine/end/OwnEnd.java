@@ -105,6 +105,19 @@ public abstract class OwnEnd extends LiveEnd {
         return false;
     }
 
+    /** Whether it is over its limit, or a limit of storage on this shard keeps new items out. */
+    public boolean holdsWritersBack() {
+        return isOverLimit();
+    }
+
+    /** Says whether its buffer or cell is on the way of a backlog that is at its limit. */
+    public void enclose(boolean enclosed) {
+        if (givesBacklog != enclosed && !kind().sink()) {
+            givesBacklog = enclosed;
+            changed();
+        }
+    }
+
     /** Whether a step that reserved room here can have it now. */
     public boolean hasRoomFor(RoundId round) {
         return first() != null && !broken && (owner == null || owner.equals(Chain.of(round)));

@@ -44,7 +44,7 @@ final class Jobs implements Kind {
     private static final int MOST_OFFERED = 4096;
     private static final int RESULT_PLACES = 1 << 16;
 
-    /** Jobs that are over stay on disk behind one that waits. Past this much, that one moves into its row. */
+    /** Jobs that are over stay on disk behind one that waits. Past this much, or at a limit of storage, that one moves into its row. */
     private static final long PINNED_BYTES = 64 << 20;
 
     /** Finished jobs go to their outlet so much at a time. */
@@ -242,6 +242,11 @@ final class Jobs implements Kind {
     }
 
     @Override
+    public boolean takesResults(int input) {
+        return input == RESULT;
+    }
+
+    @Override
     public boolean awaitsRounds() {
         return expiryAwaitsRounds || isStale(WORK);
     }
@@ -404,8 +409,9 @@ final class Jobs implements Kind {
         boolean hasMemory = !table.isFull()
                 && !table.queues.get(OUT).isOverLimit()
                 && !table.queues.get(FAILED).isOverLimit()
-                && !table.part.backlog.isTooMuchForDisk(
-                        table.queues.getLast().items.diskBytes());
+                && table.queues.get(OUT).hasRoomForResults()
+                && table.queues.get(FAILED).hasRoomForResults()
+                && table.queues.getLast().hasRoomForResults();
         return hasMemory
                 ? hasCandidates()
                 : !ready.isEmpty() && offered.isEmpty() && leased.isEmpty() && !awaitsReader(ready.element());
@@ -443,11 +449,12 @@ final class Jobs implements Kind {
     }
 
     private boolean pinsTooMuch() {
-        return !passedOver.isEmpty()
+        long pinned = passedOver.isEmpty() ? 0 : table.cursor - passedOver.getFirst().id - passedOver.size();
+        return pinned > 0
                 && !table.isFull()
-                && (table.cursor - passedOver.getFirst().id - passedOver.size())
-                                * (inlet.items.bytes() / inlet.items.size())
-                        > PINNED_BYTES;
+                && (inlet.isAtLimit()
+                        || pinned * (inlet.items.bytes() / inlet.items.size())
+                                > Math.min(PINNED_BYTES, table.part.backlog.maxBytes() / 16));
     }
 
     /** Returns false while the job is on disk, the disk is full, or the ticket's take is in doubt here, though its worker may have heard of it. */

@@ -316,7 +316,8 @@ final class Join implements Kind {
         return isCrowded() ? 0 : places;
     }
 
-    private boolean isPartner(int input, Value item) {
+    @Override
+    public boolean isPartner(int input, Value item) {
         Line line = isCrowded() || table.pager.isBehind() ? null : lines.get(keys.of(item));
         if (line == null || line.lacking(input) == null) {
             return false;

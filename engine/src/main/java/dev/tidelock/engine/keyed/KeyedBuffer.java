@@ -322,6 +322,21 @@ public final class KeyedBuffer extends Region {
         }
 
         @Override
+        public boolean isPartner(Value item) {
+            return kind.isPartner(end, item);
+        }
+
+        @Override
+        public boolean isAtLimit() {
+            for (int behind = store.inputs(); behind < table.queues.size() && !kind.takesResults(end); behind++) {
+                if (table.queues.get(behind).outer.storageLimit() != null) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        @Override
         public boolean isCrowded() {
             return !settled || kind.isCrowded();
         }

@@ -49,6 +49,11 @@ interface Kind {
         return true;
     }
 
+    /** Whether items at that input finish work, so that no backlog may keep them out. */
+    default boolean takesResults(int input) {
+        return false;
+    }
+
     /** Whether work waits until undecided rounds are over. */
     default boolean awaitsRounds() {
         return false;
@@ -62,11 +67,15 @@ interface Kind {
         return 0;
     }
 
-    /** See {@link Coupling#room}, and likewise for the next five. */
+    /** See {@link Coupling#room}, and likewise for the next six. */
     long room(int input);
 
     default int groupRoom(int input, Value item) {
         return Ends.AMPLE;
+    }
+
+    default boolean isPartner(int input, Value item) {
+        return false;
     }
 
     default boolean isCrowded() {

@@ -57,12 +57,22 @@ final class Queue {
 
     /** Whether an outlet's readers could use one more item that might as well stay where it is. */
     boolean wantsMore() {
-        return items.size() == 0 || (items.heapBytes() < READY_BYTES && !items.hasChunks() && !isOverLimit());
+        return items.size() == 0
+                || (items.heapBytes() < READY_BYTES && !items.hasChunks() && !isOverLimit() && !isAtLimit());
     }
 
     /** Whether an outlet has all the memory that it may. */
     boolean isOverLimit() {
         return inner.isOverLimit();
+    }
+
+    /** Whether it is itself long, at a limit of storage. */
+    boolean isAtLimit() {
+        return outer.region.part.backlog.limitOf(outer.store) != null;
+    }
+
+    boolean hasRoomForResults() {
+        return outer.region.part.backlog.hasRoomForResults(outer.store);
     }
 
     /** Whether it may not even grow for work that is under way. Any thread may ask, and then gets only a guess. */

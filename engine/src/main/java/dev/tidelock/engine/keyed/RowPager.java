@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -150,9 +149,7 @@ final class RowPager extends Occupant.Paged {
     }
 
     private long keptBytes() {
-        long maxBytes =
-                Objects.requireNonNullElse(table.part.store.part().settings().maxBytes(), Long.MAX_VALUE);
-        return HEADS_KEPT * Math.min(io().headBytes(), maxBytes / HEADS_KEPT / HEADS_KEPT);
+        return HEADS_KEPT * Math.min(io().headBytes(), table.part.backlog.maxBytes() / HEADS_KEPT / HEADS_KEPT);
     }
 
     private boolean pageOut() {

@@ -59,6 +59,8 @@ final class MirrorEnd extends LiveEnd {
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
+        takesOnlyBacklog = offer.getBacklog() && kind().sink();
+        givesBacklog = offer.getBacklog() && !kind().sink();
         offeredOwner = ownerIn(offer);
         heldFromBefore &= region.part.self.equals(offeredOwner);
         if (offer.getContentChanged()) {

@@ -195,11 +195,13 @@ final class Offers {
                 .setLoan(end.loan)
                 .setCertain(end.isCertain())
                 .setWanted(end.definition.lossy() && end.isWanted())
+                .setBacklog(end.takesOnlyBacklog || end.givesBacklog)
                 .setBusy(end.busy);
-        if (end.offeredWanted != offer.getWanted()) {
+        if (end.offeredWanted != offer.getWanted() || end.offeredBacklog != offer.getBacklog()) {
             hurry(Urgency.SOON);
         }
         end.offeredWanted = offer.getWanted();
+        end.offeredBacklog = offer.getBacklog();
         if (end.cellRoom() < Integer.MAX_VALUE) {
             offer.setCellRoom(end.cellRoom());
         }

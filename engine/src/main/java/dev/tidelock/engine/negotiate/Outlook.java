@@ -32,6 +32,11 @@ class Outlook implements Ends {
     }
 
     @Override
+    public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        return view.keepsOut(sink, origin, item) && !view.end(sink).mayAwait(item);
+    }
+
+    @Override
     public int groupRoom(int end, Value item) {
         return view.end(end).comingGroupRoom(item);
     }

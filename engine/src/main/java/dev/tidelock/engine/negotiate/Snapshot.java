@@ -67,6 +67,12 @@ final class Snapshot implements Ends {
         return room;
     }
 
+    /** A wrong guess lets one step more past a limit, or is followed by a wake. */
+    @Override
+    public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        return view.keepsOut(sink, origin, item);
+    }
+
     @Override
     public boolean drops(int end) {
         return !states.get(end).free();

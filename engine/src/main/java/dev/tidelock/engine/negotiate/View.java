@@ -124,6 +124,11 @@ final class View implements Ends {
     }
 
     @Override
+    public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+        return ends[sink].takesOnlyBacklog && (origin < 0 || !ends[origin].givesBacklog) && !ends[sink].awaits(item);
+    }
+
+    @Override
     public int groupRoom(int end, Value item) {
         return ends[end].groupRoom(item);
     }

@@ -1,21 +1,26 @@
 package dev.tidelock.engine.part;
 
+import com.google.common.math.LongMath;
 import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.StorageLimit;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.Part;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes in one part's buffers, in memory or not, and the {@link StorageLimit}s on them. Buffers report their growth, and ask
- * whether they must wait. The host sets the limits, from what it hears of the disks and of the connector's other parts.
+ * whether they must wait. The host tells it what it hears of the disks and of the connector's other parts.
  *
- * <p>Short buffers stay open at either limit, since a long one may have to drain through them.
+ * <p>A limit keeps new items out of long buffers. Items that are there may move on and grow, until a buffer is {@linkplain #isOverdrawn overdrawn}.
+ * See journal/limits-stop-new-work.md.
  */
 public final class BacklogQuota {
     /** What short buffers may add to the connector's limit, as a share of it. */
@@ -27,22 +32,38 @@ public final class BacklogQuota {
     /** Once a buffer may keep less than this, a disk is well into its reserve. */
     private static final long LEAST_DISK_BYTES = 16 << 20;
 
+    /** For the last puts that got in, however small the limit. */
+    private static final long SLACK_BYTES = 2L * Limits.VALUE_BYTES;
+
     private final Part part;
-    private final Runnable review;
+    private final boolean isSpread;
     private final long maxBytes;
     private final long shortBytes;
+    private final long mostBytesForWork;
+    private final long mostBytesForMoves;
+    private final Chore review;
+    private Runnable watcher = () -> {};
     private long bytes;
     private long partBytes;
     private long bufferDiskBytes = Long.MAX_VALUE;
+    private boolean lacksDisk;
+    private List<String> marks = List.of();
 
-    /** @param review has each of the part's buffers ask again */
-    BacklogQuota(PartStore store, boolean isSpread, Runnable review) {
-        this.review = review;
+    // What the other parts last said.
+    private long othersBytes;
+    private boolean othersLackDisk;
+    private List<String> othersMarks = List.of();
+
+    BacklogQuota(PartStore store, boolean isSpread, Consumer<Runnable> soon) {
+        this.isSpread = isSpread;
+        review = new Chore(soon, () -> watcher.run());
         part = store.part();
         maxBytes = Objects.requireNonNullElse(part.settings().maxBytes(), Long.MAX_VALUE);
         shortBytes = Math.min(
                 Limits.MODEST_BYTES,
                 maxBytes / SHORT_BUFFERS_SHARE / Math.max(1, part.buffers().size()));
+        mostBytesForWork = LongMath.saturatedAdd(maxBytes, maxBytes / 8 + SLACK_BYTES);
+        mostBytesForMoves = LongMath.saturatedMultiply(2, LongMath.saturatedAdd(maxBytes, SLACK_BYTES));
         partBytes = isSpread && isLimited() ? Math.min(maxBytes, heldBytes(store) + maxBytes / FIRST_SHARE) : maxBytes;
     }
 
@@ -54,37 +75,93 @@ public final class BacklogQuota {
                 .sum();
     }
 
+    /** The watcher is run when any answer may have changed. */
+    public void watch(Runnable newWatcher) {
+        watcher = newWatcher;
+    }
+
+    public void reviewSoon() {
+        review.schedule();
+    }
+
+    /** {@link Long#MAX_VALUE} if the connector has no limit. */
+    public long maxBytes() {
+        return maxBytes;
+    }
+
     private boolean isLimited() {
         return maxBytes != Long.MAX_VALUE;
     }
 
-    /** Empty unless the connector has a limit. */
+    /** Empty unless the connector has a limit or goes on in another part. */
     public Optional<BacklogUse> use() {
-        return isLimited()
-                ? Optional.of(new BacklogUse(part.connector(), part.deployment(), bytes, maxBytes))
+        return isSpread || isLimited()
+                ? Optional.of(new BacklogUse(part.connector(), part.deployment(), bytes, maxBytes, lacksDisk, marks))
                 : Optional.empty();
     }
 
     public void add(long moreBytes) {
+        long before = bytes;
         bytes += moreBytes;
+        if (isLimited() && (hasCrossed(partBytes, before) || hasCrossed(mostBytesForWork - othersBytes, before))) {
+            review.schedule();
+        }
+    }
+
+    private boolean hasCrossed(long limitBytes, long bytesBefore) {
+        return (bytesBefore >= limitBytes) != (bytes >= limitBytes);
     }
 
     /** How much of its connector's limit that buffer takes, or 0 without one. */
-    public double shareOf(Items buffer) {
-        return isLimited() ? (double) buffer.bytes() / Math.max(1, maxBytes) : 0;
+    public double shareOf(EndStore buffer) {
+        return isLimited() ? (double) buffer.liveBytes() / Math.max(1, maxBytes) : 0;
     }
 
-    /** Null if that buffer may grow. */
-    public @Nullable StorageLimit limitOf(Items buffer) {
-        if (bytes >= partBytes && buffer.bytes() > shortBytes) {
+    /** Whether that buffer meets a limit now, or would if the connector reached its own. */
+    public boolean isLong(EndStore buffer) {
+        return (isLimited() && buffer.liveBytes() > shortBytes)
+                || isTooMuchForDisk(buffer.items().diskBytes());
+    }
+
+    /** Null if that buffer may take new items. */
+    public @Nullable StorageLimit limitOf(EndStore buffer) {
+        if (bytes >= partBytes && buffer.liveBytes() > shortBytes) {
             return StorageLimit.MAX_BYTES;
         }
-        return isTooMuchForDisk(buffer.diskBytes()) ? StorageLimit.DISK : null;
+        return isTooMuchForDisk(buffer.items().diskBytes()) ? StorageLimit.DISK : null;
+    }
+
+    /** The limit that the whole connector is at. A part that has only used up its share is given another. */
+    public @Nullable StorageLimit connectorLimit() {
+        if (isSpread ? partBytes == 0 : bytes >= partBytes) {
+            return StorageLimit.MAX_BYTES;
+        }
+        return lacksDisk || othersLackDisk ? StorageLimit.DISK : null;
+    }
+
+    /** Whether a limit is set or met anywhere in the connector. */
+    public boolean applies() {
+        return isLimited() || lacksDisk || othersLackDisk;
+    }
+
+    /** Whether a job may be begun whose result could go to that buffer. */
+    public boolean hasRoomForResults(EndStore buffer) {
+        return !isPast(mostBytesForWork, buffer)
+                && !isTooMuchForDisk(buffer.items().diskBytes());
+    }
+
+    /** Whether that buffer takes no item at all. Only steps that multiply or enlarge items bring a connector so far. */
+    public boolean isOverdrawn(EndStore buffer) {
+        return isPast(mostBytesForMoves, buffer) || fillsDisk(buffer.items());
+    }
+
+    private boolean isPast(long connectorBytes, EndStore buffer) {
+        return bytes + othersBytes >= connectorBytes && buffer.liveBytes() > shortBytes;
     }
 
     /** That buffer can grow by so much before the connector's limit holds it back. */
-    public long roomBytes(Items buffer) {
-        return Math.max(partBytes - bytes - 1, shortBytes - buffer.bytes());
+    public long roomBytes(EndStore buffer) {
+        return Math.max(partBytes - bytes - 1, shortBytes - buffer.liveBytes());
     }
 
     /** For anything that keeps chunks. */
@@ -102,17 +179,34 @@ public final class BacklogQuota {
         return bufferDiskBytes == 0;
     }
 
-    /** See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
-    public void limit(long newBufferDiskBytes, @Nullable Long newPartBytes) {
-        boolean mattered = mayHoldBack();
-        bufferDiskBytes = newBufferDiskBytes;
-        partBytes = newPartBytes == null ? partBytes : newPartBytes;
-        if (mattered || mayHoldBack()) {
-            review.run();
-        }
+    public void setLacksDisk(boolean lacks) {
+        lacksDisk = lacks;
     }
 
-    private boolean mayHoldBack() {
-        return bytes >= Math.min(partBytes, bufferDiskBytes);
+    /** See {@link BacklogUse#marks}. */
+    public void setMarks(List<String> newMarks) {
+        marks = newMarks;
+    }
+
+    public List<String> othersMarks() {
+        return othersMarks;
+    }
+
+    /** See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
+    public void limit(long newBufferDiskBytes, @Nullable List<BacklogUse> others) {
+        boolean applied = applies();
+        bufferDiskBytes = newBufferDiskBytes;
+        if (others != null) {
+            othersBytes = others.stream().mapToLong(BacklogUse::bytes).sum();
+            othersLackDisk = others.stream().anyMatch(BacklogUse::lacksDisk);
+            othersMarks = others.stream().flatMap(use -> use.marks().stream()).toList();
+            if (isLimited()) {
+                long shareBytes = (maxBytes - bytes - othersBytes) / (1 + others.size());
+                partBytes = shareBytes > 0 ? bytes + shareBytes : 0;
+            }
+        }
+        if (applied || applies() || bytes >= bufferDiskBytes) {
+            watcher.run();
+        }
     }
 }

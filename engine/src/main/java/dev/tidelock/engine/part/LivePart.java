@@ -78,7 +78,8 @@ public final class LivePart {
         store.countSharing();
         this.account = new Account(budget, store);
         this.rounds = new RoundLoad(this);
-        this.backlog = new BacklogQuota(store, isSpread, account::review);
+        this.backlog = new BacklogQuota(
+                store, isSpread, context.timers.afterMillis(5 + store.ends().size() / 50));
         this.changedInRecord = new long[store.ends().size()];
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));

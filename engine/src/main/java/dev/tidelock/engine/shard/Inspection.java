@@ -129,7 +129,7 @@ final class Inspection {
                 heldBytes,
                 capacity,
                 fullness,
-                end.isOverLimit(),
+                end.holdsWritersBack(),
                 end instanceof BufferEnd buffered
                         ? (keyed == null ? buffered.storageLimit() : keyed.storageLimit())
                         : null,
@@ -181,6 +181,6 @@ final class Inspection {
     }
 
     private static boolean isOverLimit(LiveEnd end) {
-        return end.kind() != End.Kind.POP && end instanceof OwnEnd own && own.isOverLimit();
+        return end.kind() != End.Kind.POP && end instanceof OwnEnd own && own.holdsWritersBack();
     }
 }

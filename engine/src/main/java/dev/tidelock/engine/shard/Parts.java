@@ -513,8 +513,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void limitBacklogs(long bufferDiskBytes, Map<Long, Long> partBytes) {
-        alive().forEach(part -> part.live.backlog.limit(bufferDiskBytes, partBytes.get(part.live.deployment())));
+    public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
+        alive().forEach(part -> part.live.backlog.limit(bufferDiskBytes, others.get(part.live.deployment())));
     }
 
     @Override

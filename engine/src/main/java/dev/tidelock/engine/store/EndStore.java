@@ -258,4 +258,9 @@ public final class EndStore {
             content = next;
         }
     }
+
+    /** The sizes of its queue's items, without those that a keyed buffer has done with or holds twice. */
+    public long liveBytes() {
+        return keyed == null ? items().bytes() : keyed.liveBytes(items());
+    }
 }

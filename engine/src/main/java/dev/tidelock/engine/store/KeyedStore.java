@@ -126,6 +126,13 @@ public final class KeyedStore {
         return pagedBytes;
     }
 
+    long liveBytes(Items queue) {
+        if (queue.equals(outer.getLast().items())) {
+            return pagedBytes;
+        }
+        return definition instanceof Primitive.Jobs && queue.equals(face().items()) ? 0 : queue.bytes();
+    }
+
     /** Over all its queues. */
     public long sum(ToLongFunction<Items> measure) {
         return outer.stream().map(EndStore::items).mapToLong(measure).sum();

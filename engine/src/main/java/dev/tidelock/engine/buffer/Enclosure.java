@@ -1,0 +1,65 @@
+package dev.tidelock.engine.buffer;
+
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.part.BacklogQuota;
+import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.model.Buffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * While a connector is at a limit of its {@link BacklogQuota}, this encloses the buffers on its backlog's {@link Routes}. Items move freely
+ * among those, and no other item gets in. So a late or wrong choice of them costs time, and lets nothing past the limit.
+ */
+final class Enclosure {
+    private record Grounds(Set<String> areLong, Set<String> wereLong, List<String> othersMarks) {}
+
+    private final LivePart part;
+    private final List<OwnEnd> ends;
+    private Grounds grounds = new Grounds(Set.of(), Set.of(), List.of());
+    private Routes.Found found = Routes.Found.NONE;
+    private Set<String> enclosed = Set.of();
+
+    Enclosure(LivePart part, List<OwnEnd> ends) {
+        this.part = part;
+        this.ends = ends;
+    }
+
+    void review() {
+        if (!part.isAlive()) {
+            return;
+        }
+        BacklogQuota quota = part.backlog;
+        Set<String> areLong = new HashSet<>();
+        boolean lacksDisk = false;
+        for (OwnEnd own : ends) {
+            if (own instanceof BufferEnd end && quota.isLong(end.store)) {
+                areLong.add(end.buffer.name());
+                lacksDisk |= quota.isTooMuchForDisk(end.store.items().diskBytes());
+            }
+        }
+        quota.setLacksDisk(lacksDisk);
+        boolean isAtLimit = quota.connectorLimit() != null;
+        // A buffer that opened again as soon as it had passed its items on would pump new ones in.
+        Grounds now = new Grounds(
+                areLong, isAtLimit ? enclosed : Set.of(), quota.applies() ? quota.othersMarks() : List.of());
+        if (!now.equals(grounds)) {
+            grounds = now;
+            found = Routes.find(part.store.part(), now.areLong, now.wereLong, now.othersMarks);
+            quota.setMarks(found.marks());
+        }
+        enclosed = isAtLimit ? found.holders() : Set.of();
+        for (OwnEnd end : ends) {
+            if (!end.kind().port()) {
+                end.enclose(enclosed.contains(Buffer.nameAt(end.definition.name())));
+            }
+        }
+        for (OwnEnd own : ends) {
+            if (own instanceof BufferEnd end) {
+                end.limitsChanged();
+            }
+        }
+        part.account.review();
+    }
+}

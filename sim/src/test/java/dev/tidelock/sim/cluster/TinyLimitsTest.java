@@ -1,0 +1,239 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.BacklogUse;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Settings;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A limit of storage counts only what is live, and stops only new work. */
+class TinyLimitsTest {
+    private static final long UNLIMITED = Long.MAX_VALUE;
+    private static final String JOBS =
+            "(in, work, result, out, failed) { jobs<\"value.n\", \"1h\", %d, 100000>(in, work, result, out, failed) }";
+
+    /** Passes the parts' uses on, as their hosts would. */
+    private static final class Limited extends SteppedDisk {
+        final List<Worker> workers = new ArrayList<>();
+        final List<Service> readers = new ArrayList<>();
+        long diskBytes = UNLIMITED;
+
+        Limited(String definition, String placement, long maxBytes) {
+            super(Lockstep.of(
+                    Scenario.compile(definition),
+                    placement,
+                    maxBytes == UNLIMITED ? Settings.DEFAULT : Settings.DEFAULT.withMaxBytes(maxBytes)));
+        }
+
+        void pass(int ticks, Runnable eachTick) {
+            run(ticks, () -> {
+                if (cluster.millis() % 20 == 0) {
+                    cluster.shards().forEach(this::share);
+                }
+                workers.forEach(Worker::work);
+                readers.forEach(reader -> reader.keepOpen(4));
+                eachTick.run();
+            });
+        }
+
+        Service read(String port) {
+            readers.add(cluster.open(port));
+            return readers.getLast();
+        }
+
+        long heldBytes() {
+            return cluster.shards().stream()
+                    .flatMap(shard -> cluster.host(shard).engine.admin().backlogUses().stream())
+                    .mapToLong(BacklogUse::bytes)
+                    .sum();
+        }
+
+        private void share(int shard) {
+            Map<Long, List<BacklogUse>> others = cluster.shards().stream()
+                    .filter(other -> other != shard)
+                    .flatMap(other -> cluster.host(other).engine.admin().backlogUses().stream())
+                    .collect(Collectors.groupingBy(BacklogUse::deployment));
+            cluster.host(shard).engine.admin().limitBacklogs(diskBytes, others);
+        }
+    }
+
+    /** It fails the jobs with negative numbers, for an hour. */
+    private static final class Worker {
+        final Service work;
+        final Service result;
+
+        Worker(Lockstep cluster, String suffix) {
+            work = cluster.open("work" + suffix);
+            result = cluster.open("result" + suffix);
+        }
+
+        void work() {
+            work.keepOpen(2);
+            work.taken.stream()
+                    .map(Values::tree)
+                    .forEach(offer -> result.put(Value.json("{\"ticket\":%s,%s}"
+                            .formatted(
+                                    offer.path("ticket"),
+                                    offer.at("/job/n").asInt() < 0
+                                            ? "\"error\":0,\"retryMs\":3600000"
+                                            : "\"value\":0"))));
+            work.taken.clear();
+        }
+    }
+
+    /** Stages in a row, from {@code A} to {@code Z}. Each item leaves them exactly once, by some port. */
+    private static final List<String> STAGES = List.of(
+            "fifo<100000>(A, X) filter<\"true\">(X, Z)",
+            "fifo1(A, X) filter<\"true\">(X, Z)",
+            "delay<\"300ms\", 100000>(A, Z)",
+            "fifo<100000>(A, X) filter<\"1 / (value.n % 3) != 9\">(X, Z)",
+            "fifo<100000>(A, X) filter<\"value.lap == #\">(X, Z) filter<\"value.lap != #\">(X, Y) LAP(Y, W) delay<\"400ms\", 100000>(W, A)",
+            "delay<\"400ms\", 100000>(A, X) filter<\"value.lap == #\">(X, Z) filter<\"value.lap != #\">(X, Y) fifo1(Y, W) LAP(W, A)",
+            "jobs<\"value.n % 5\", \"1h\", 1, 100000>(A, work#, result#, X, side#) transformer<\"value.job\">(X, Z)",
+            "sync(A, j#[1]) sync(A, j#[2]) join<\"value.n\", \"1h\", 100000>(j#[1..2], X, side#) transformer<\"value.items[0]\">(X, Z)",
+            "sync(A, j#[1]) filter<\"false\">(A, j#[2]) join<\"value.n\", \"400ms\", 100000>(j#[1..2], side#, X) transformer<\"value.items[0]\">(X, Y) "
+                    + "filter<\"value.lap == #\">(Y, Z) filter<\"value.lap != #\">(Y, W) fifo<100000>(W, V) LAP(V, A)");
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void writersAreHeldBackAndAllThatTheyPutDrains(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        StringBuilder body = new StringBuilder("sync(in, z0)");
+        int stages = random.nextInt(1, 4);
+        for (int stage = 1; stage <= stages; stage++) {
+            body.append((" sync(z" + (stage - 1) + ", A) " + STAGES.get(random.nextInt(STAGES.size())))
+                    .replace("LAP", "transformer<\"{'n': value.n, 'pad': value.pad, 'lap': #}\">")
+                    .replace("Z", "z#")
+                    .replaceAll("[AV-Y]", "n$0#")
+                    .replace("#", "" + stage));
+        }
+        body.append(" filter<\"true\">(z" + stages + ", out)");
+        List<String> ports = names(body, "in|out|(work|result|side)\\d");
+        String definition = "(" + String.join(", ", ports) + ") { " + body + " }";
+        String placement = random.nextBoolean()
+                ? ""
+                : names(body, "in|out|n[A-Z]\\d").stream()
+                        .map(node -> node + "=" + random.nextInt(3))
+                        .collect(Collectors.joining(" "));
+        boolean byDisk = seed % 10 == 0;
+        long limitBytes = byDisk ? 16 << 20 : 1L << random.nextInt(8, 19);
+        int itemBytes = byDisk ? 200_000 : random.nextInt(500, 4000);
+        String what = definition + " at " + placement + ", limit " + limitBytes + ", items " + itemBytes;
+        Limited shard = new Limited(definition, placement, byDisk ? UNLIMITED : limitBytes);
+        shard.diskBytes = byDisk ? limitBytes : UNLIMITED;
+        ports.stream()
+                .filter(port -> port.startsWith("work"))
+                .forEach(port -> shard.workers.add(new Worker(shard.cluster, port.substring(4))));
+
+        Service in = shard.cluster.open("in");
+        int[] sent = {0};
+        shard.pass(byDisk ? 700 : 2500, () -> {
+            while (sent[0] < in.completions() + 2) {
+                sent[0]++;
+                in.put(item(sent[0] % 7 == 0 ? -sent[0] : sent[0], itemBytes));
+            }
+        });
+        if (!byDisk) {
+            assertThat(shard.heldBytes()).as(what).isLessThan(limitBytes * 3 / 2 + 20L * stages * itemBytes);
+        }
+
+        ports.stream()
+                .filter(port -> port.matches("out|side."))
+                .forEach(port -> shard.readers.add(shard.cluster.open(port)));
+        shard.readers.add(shard.cluster.open(Connector.DEAD_LETTER));
+        for (int before = -1; before < Loads.completions(shard.readers); ) {
+            before = Loads.completions(shard.readers);
+            shard.pass(3000, () -> {});
+        }
+        assertThat(Loads.completions(shard.readers)).as(what).isEqualTo(sent[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 x=1 out=2"})
+    void unreadDeadLettersStopNoReader(String placement) {
+        Limited shard = new Limited(
+                "(in, out) { fifo<100000>(in, x) filter<\"1 / (value.n % 4) != 9\">(x, out) }", placement, 100_000);
+        Service in = shard.cluster.open("in");
+        IntStream.range(0, 200).forEach(number -> in.put(item(number, 1000)));
+        shard.pass(500, () -> {});
+
+        Service out = shard.read("out");
+        shard.pass(3000, () -> {});
+
+        assertThat(out.taken).hasSize(150);
+    }
+
+    @Test
+    void jobsThatHaveLeftDoNotCount() {
+        Limited shard = new Limited(JOBS.formatted(2), "", 100_000);
+        shard.workers.add(new Worker(shard.cluster, ""));
+        Service in = shard.cluster.open("in");
+        IntStream.range(-2, 300).forEach(number -> in.put(item(Math.max(-1, number), 1000)));
+
+        Service out = shard.read("out");
+        shard.pass(3000, () -> {});
+
+        assertThat(out.taken).hasSize(300);
+    }
+
+    @Test
+    void unreadFailedJobsStopNoWorker() {
+        Limited shard = new Limited(JOBS.formatted(1), "", 100_000);
+        Worker worker = new Worker(shard.cluster, "");
+        Service in = shard.cluster.open("in");
+        in.put(item(-1, 10_000));
+        shard.pass(100, worker::work);
+        IntStream.range(0, 80).forEach(number -> in.put(item(number, number < 79 ? 1000 : 50_000)));
+        shard.pass(100, () -> {});
+
+        Service out = shard.read("out");
+        shard.pass(1000, worker::work);
+
+        assertThat(out.taken).hasSize(80);
+    }
+
+    @Test
+    void aPutThatLetsAnItemOutPassesItsOwnQueue() {
+        Limited shard = new Limited(
+                "(in, ack, out) { fifo<100000>(in, x) fifo<9>(ack, y) syncdrain(x, y) sync(x, out) }", "", 10_000);
+        shard.cluster.open("in").put(item(0, 50_000));
+        Service out = shard.read("out");
+        shard.pass(100, () -> {});
+
+        shard.cluster.open("ack").put(Service.item(1));
+        shard.pass(100, () -> {});
+
+        assertThat(out.taken).hasSize(1);
+    }
+
+    private static List<String> names(CharSequence body, String pattern) {
+        return Pattern.compile("\\b(" + pattern + ")\\b")
+                .matcher(body)
+                .results()
+                .map(MatchResult::group)
+                .distinct()
+                .toList();
+    }
+
+    private static Value item(int number, int bytes) {
+        return Value.json("{\"n\":%d,\"lap\":0,\"pad\":%s}".formatted(number, Loads.text(bytes)));
+    }
+}
