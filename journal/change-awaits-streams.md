@@ -16,6 +16,8 @@ given two commits before (`faults/delayed_or_refused/lossy_passes_redirected_tak
 **Cost.** A change takes as long as its slowest client needs to return. No server sees a client die between two streams, so the wait ends after 1 s. Whoever comes later gets its place back by
 `waited_ms`, as after a failover. The list is in the old leader's memory, so a failover in the change has the same effect.
 
+Since 0.4.0, this wait only keeps the order of service. A `lossy` or a low input [awaits the client](awaited-clients.md) for its lease.
+
 ## The limit
 
 | Limit | Reason |

@@ -4,10 +4,12 @@
 Promises: a request is saved within about one commit, also during a change, and no timer decides whether an item
 may be lost. Each of 100 streams sends one take, 0.1 s after the last, while the connector changes its site.
 Answers need 0.4 s to reach them. One that is redirected comes back after `--return-after` seconds. No server has
-a fault. With `--control` there is no change.
+a fault. With `--way move` or `--way demote` the connector is moved, or its leader hands over. With `--control`
+nothing happens.
 """
 
 import queue
+import random
 import socket
 import time
 from collections.abc import Callable
@@ -43,9 +45,9 @@ def far(address: str) -> str:
 
 
 def case() -> Verdict:
-    args = options(return_after=2.5, control=False)
+    args = options(return_after=2.5, way=("change", "move", "demote"), control=False)
     with Sites("--rtt", "a-b=100ms,a-c=100ms,b-c=100ms") as c:
-        c.deploy("feed", BODY, c.site_of(0))
+        c.deploy("feed", BODY, *[] if args.way == "move" else [c.site_of(0)])
         c.await_health()
         connector = c.call("describe", {"connector": "feed"}).check().body["connector"]
         channels = [connect(server.address) for server in c.servers]
@@ -68,14 +70,22 @@ def case() -> Verdict:
             served = stream.outcomes["completed"] == 2
             while not served and now() < asked + 30:
                 time.sleep(pause)
-                pause, stream = 0.02, Stream(channels[1], f"feed/{PORTS[number]}", "reader")
+                channel = channels[1] if args.way == "change" else random.choice(channels)
+                pause, stream = 0.02, Stream(channel, f"feed/{PORTS[number]}", "reader")
                 stream.send(takes(2, 1))
                 served = stream.await_answers(1, 20)
             return asked
 
         readers = [background(lambda number=number: read(number)) for number in range(len(PORTS))]
         body = {"name": "feed", "connector": connector, "placement": [{"nodes": "*", "site": "b"}]}
-        change = background(lambda: c.call("deploy", body | {"confirm": not args.control}).check())
+        leader = c.leader("feed")
+        method, request = {
+            "change": ("deploy", body | {"confirm": not args.control}),
+            "move": ("move", {"connector": "feed", "to": c.servers[c.others(leader)[0]].id}),
+            "demote": ("demote", {"server": c.servers[leader].id}),
+        }["change" if args.control else args.way]
+        time.sleep(0 if args.way == "change" else 1)
+        change = background(lambda: c.call(method, request).check())
         sent, puts = dict[int, float](), []
         while not all(reader.done() for reader in readers):
             sent[item := len(sent) + 1] = now()

@@ -8,4 +8,4 @@
 
 **Still open.** That pool has no share for each port, so on a small heap blocked writers may still keep out a large put.
 
-**Test.** The fault script `blocked_producers_expire_finished_jobs.py`.
+**Test.** `LimitsTest.blockedWritersLeaveRoomForThePutThatTheyWaitFor`.

@@ -1,9 +1,9 @@
-# A `lossy` passes a client that returns slowly from a change
+# A `lossy` passed a client that returned slowly from a change
 
-**Open.** An independent model tester saw 8 of 39 takes passed, whose client needed 2.5 s to follow a redirect.
+**Found by** an independent model tester of the admitted limits. 8 of 39 takes were passed, whose client needed 2.5 s to follow a redirect.
 
-**Cause.** A change waits only 1 s for redirected streams.
+**Cause.** The takes crossed the redirect, so nobody saved them, and a change waited only 1 s. A move or a handover did not wait at all.
 
-**No fix has been built.** The next to try is to count a redirected lane as unknown until it returns or its lease ends.
+**Fix.** [The client is awaited](../awaited-clients.md) until it returns or its lease ends.
 
-**Test.** The fault script `lossy_passes_slow_returner.py`.
+**Test.** `SentAwayTest.aLossyWaitsForTheTakeOfARedirectedStream`.

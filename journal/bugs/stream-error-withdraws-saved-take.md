@@ -6,4 +6,4 @@
 
 **Fix.** It detaches the session, as errors raised by the server do.
 
-**Test.** The fault script `stream_error_withdraws_saved_take.py`.
+**Test.** `DurableWaitingTest.aDoneThatGoesTooFarWithdrawsNothing`.

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
@@ -40,6 +41,9 @@ public interface Member extends Venue, AutoCloseable {
 
     /** Has {@code status} show why this server turns all clients away, while {@code source} says so in words that follow "which". */
     void reportFaults(Supplier<Optional<String>> source);
+
+    /** Has the engines here withdraw the saved requests of those tokens. See {@link dev.tidelock.engine.Host#isRevoked}. */
+    void heedRevocations(LongPredicate revoked);
 
     /** Has {@code status} show this server's certificate. */
     void reportCertificate(Supplier<Status.Certificate> source);

@@ -52,6 +52,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ final class RunningMember implements Member {
     private final Directory directory;
     private final AdminDispatcher admin;
     private final Meter meter;
+    private volatile LongPredicate revoked = _ -> false;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
     private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
 
@@ -135,7 +137,8 @@ final class RunningMember implements Member {
                 tally,
                 controller,
                 new Recoveries(calls, leaderCalls),
-                this::isCleared);
+                this::isCleared,
+                token -> revoked.test(token));
         pieces.register(MemoryPlan.OF_PROCESS.watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
@@ -233,6 +236,11 @@ final class RunningMember implements Member {
     @Override
     public void drillWhileIdle(BooleanSupplier mustStop) {
         warmUps.drillWhileIdle(mustStop);
+    }
+
+    @Override
+    public void heedRevocations(LongPredicate source) {
+        revoked = source;
     }
 
     @Override

@@ -36,9 +36,14 @@ public interface Host {
     /** A clock that goes on within a turn. It only shares out the processor. Jobs read it too. */
     long nanos();
 
-    /** The time of day, in the turn of that time. It only dates items for reports, so it may jump. */
+    /** The time of day, in the turn of that time. It only dates items for reports and ends tokens, so it may jump. */
     default long epochMillis(long nowNanos) {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    }
+
+    /** Whether the token with that {@link Bearer#id} has been revoked. */
+    default boolean isRevoked(long token) {
+        return false;
     }
 
     /** About how long a turn may fire, and a search may go on within it. With 0, every search is made aside. */

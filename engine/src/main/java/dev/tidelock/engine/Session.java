@@ -81,6 +81,15 @@ public interface Session {
      */
     void unpin();
 
+    /** Says whose token the session has, before the first request. Its saved requests end with that token. */
+    default void authorize(Bearer bearer) {}
+
+    /** The client may send a request at any time, also while a redirect is on its way there. */
+    default void beginStream() {}
+
+    /** The stream may soon be redirected, since this leader is about to hand over. */
+    default void expectRedirect() {}
+
     /** This is a stream, and its client has sent the first of the requests that it had when it opened, or has said that it had none. */
     default void checkIn() {}
 

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,9 @@ final class StubMember implements Member, Directory {
 
     @Override
     public void drillWhileIdle(BooleanSupplier mustStop) {}
+
+    @Override
+    public void heedRevocations(LongPredicate revoked) {}
 
     @Override
     public void reportFaults(Supplier<Optional<String>> source) {}

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,8 @@ public final class Copies {
             Tally tally,
             Copy.CatalogDuty duty,
             Recoveries recoveries,
-            IntPredicate cleared) {
+            IntPredicate cleared,
+            LongPredicate revoked) {
         this.self = transport.serverId();
         this.replication = replication;
         notices = new LossNotices(transport, leaders, this::host);
@@ -88,7 +90,8 @@ public final class Copies {
                 duty,
                 recoveries,
                 new RevisionReports(transport, leaders, calls, this::host),
-                cleared);
+                cleared,
+                revoked);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,7 +76,8 @@ public final class Copy implements LocalCopy {
             CatalogDuty duty,
             Recoveries recoveries,
             RevisionReports revisions,
-            IntPredicate cleared) {}
+            IntPredicate cleared,
+            LongPredicate revoked) {}
 
     private record Comparison(
             ShardMachine.Holdings holdings,
@@ -656,6 +658,11 @@ public final class Copy implements LocalCopy {
         @Override
         public ChunkIo chunks(Executor inputs) {
             return chunks.forEngine(inputs, () -> headBytes, () -> chunkGrowth);
+        }
+
+        @Override
+        public boolean isRevoked(long token) {
+            return context.revoked().test(token);
         }
 
         @Override

@@ -53,6 +53,11 @@ public final class EngineHost implements Leadership {
             return false;
         }
 
+        /** See {@link Host#isRevoked}. */
+        default boolean isRevoked(long token) {
+            return false;
+        }
+
         /** See {@link Host#missesCopyOf}. */
         default boolean missesCopyOf(int shard) {
             return true;
@@ -397,6 +402,11 @@ public final class EngineHost implements Leadership {
         @Override
         public boolean acceptsRollback(String connector, long recovery) {
             return surroundings.acceptsRollback(EngineHost.this, connector, recovery);
+        }
+
+        @Override
+        public boolean isRevoked(long token) {
+            return surroundings.isRevoked(token);
         }
 
         @Override

@@ -235,7 +235,7 @@ public final class Stocks {
         Set<Chunk> chunks = new LinkedHashSet<>();
         port.forEachChunk(chunks::add);
         port.describe(0, effect -> {
-            if (!(effect instanceof Effect.Await || effect instanceof Effect.Since)) {
+            if (!(effect instanceof Effect.Await || effect instanceof Effect.Since || effect instanceof Effect.Note)) {
                 scratch.write(effect);
             }
         });

@@ -77,6 +77,7 @@ public final class ClientLane extends Lane {
         if (durable != null) {
             durable.restore();
         }
+        port.awaited.restore(this);
         place.restore();
         if (ledger.heapBytes() > 0) {
             // The host, which says when outcomes are many, is attached only after this.
@@ -97,10 +98,33 @@ public final class ClientLane extends Lane {
         endSessions(Problem.NO_SUCH_PORT, BEING_CHANGED);
         withdrawDetached();
         timeouts.forgetRuns();
+        port.awaited.remove(this);
     }
 
     boolean hasStream() {
         return sessions.stream().anyMatch(PortSession::hasCheckedIn);
+    }
+
+    boolean isConnected() {
+        return sessions.stream().anyMatch(PortSession::isSignOfClient);
+    }
+
+    /** The client has said which requests it has. */
+    void noteReturn() {
+        if (port.awaited.contains(this)) {
+            port.awaited.end(this);
+        }
+    }
+
+    long note(int kind) {
+        return port.store.generations().note(id, kind);
+    }
+
+    void setNote(int kind, long value) {
+        if (note(kind) != value) {
+            part.write(new Effect.Note(port.store.index(), id, kind, value));
+            part.context.hurryRecord();
+        }
     }
 
     public void saveChanges() {
@@ -128,14 +152,12 @@ public final class ClientLane extends Lane {
 
     void join(PortSession session) {
         sessions.add(session);
-        port.ephemeral.review(this);
-        noteSign();
+        noteSign(session);
     }
 
     void leave(PortSession session) {
         sessions.remove(session);
-        port.ephemeral.review(this);
-        noteSign();
+        noteSign(session);
         forgetIfBlank();
     }
 
@@ -201,6 +223,10 @@ public final class ClientLane extends Lane {
         }
         if (durable != null) {
             durable.asked(seq, timeoutNanos);
+            port.bearers.watch(this, session);
+            if (session.hasTicket() && !session.isRestored()) {
+                noteReturn();
+            }
         }
     }
 
@@ -423,7 +449,11 @@ public final class ClientLane extends Lane {
         }
     }
 
-    private void noteSign() {
+    private void noteSign(PortSession session) {
+        if (!session.isSignOfClient()) {
+            return;
+        }
+        port.ephemeral.review(this);
         if (durable != null) {
             durable.noteSign();
             reviewDoubts();
@@ -433,7 +463,7 @@ public final class ClientLane extends Lane {
     /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
     private void reviewDoubts() {
         long offerable = Math.max(0, waiting.limit() - position());
-        if (interrupted != (waiting.count() > offerable && !sessions.isEmpty())) {
+        if (interrupted != (waiting.count() > offerable && isConnected())) {
             interrupted = !interrupted;
             port.gaps.count(interrupted);
         }
@@ -461,6 +491,7 @@ public final class ClientLane extends Lane {
 
     private void erase() {
         kept.close();
+        port.awaited.remove(this);
         timeouts.forgetRuns();
         port.forget(this);
     }
@@ -471,6 +502,7 @@ public final class ClientLane extends Lane {
                 && waiting.count() == 0
                 && !awaitsRound()
                 && !place.awaitsRepeat()
+                && !port.awaited.contains(this)
                 && !port.generations.isPinned(this);
     }
 }

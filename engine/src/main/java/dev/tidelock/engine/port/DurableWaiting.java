@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
@@ -50,8 +51,12 @@ final class DurableWaiting {
 
     /** Lets the saved requests wait again. Their timeouts start afresh. */
     void restore() {
+        long token = lane.note(Effect.Note.TOKEN);
+        long expiresMillis = lane.note(Effect.Note.TOKEN_EXPIRY);
+        Bearer bearer = token == 0 || expiresMillis == 0 ? null : new Bearer(token, expiresMillis);
         for (Effect.Await run : ledger.savedRequests()) {
-            PortSession asker = PortSession.restored(context, run.terms().ticket());
+            PortSession asker = PortSession.restored(context, run.terms().ticket(), bearer);
+            lane.port.bearers.watch(lane, asker);
             if (run.terms().value() == null) {
                 restoreTakes(asker, run);
             } else {
@@ -168,7 +173,7 @@ final class DurableWaiting {
         if (lease != null) {
             lease.cancel();
         }
-        boolean runs = needsLease && lane.sessions.isEmpty() && lane.waiting.count() > 0;
+        boolean runs = needsLease && !lane.isConnected() && lane.waiting.count() > 0;
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
     }
 
@@ -216,6 +221,11 @@ final class DurableWaiting {
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
         int end = lane.port.store.index();
+        if (terms != null) {
+            Bearer bearer = lane.waiting.sessions(lastSeq).getLast().bearer();
+            lane.setNote(Effect.Note.TOKEN, bearer == null ? 0 : bearer.id());
+            lane.setNote(Effect.Note.TOKEN_EXPIRY, bearer == null ? 0 : bearer.expiresMillis());
+        }
         lane.part.write(
                 terms == null
                         ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)

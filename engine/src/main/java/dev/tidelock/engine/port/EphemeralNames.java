@@ -32,7 +32,7 @@ final class EphemeralNames {
     /** The lane's grace runs afresh from now if it has no session. */
     void review(ClientLane lane) {
         remove(lane);
-        if (lane.sessions.isEmpty() && isEphemeral(lane)) {
+        if (!lane.isConnected() && isEphemeral(lane)) {
             absent.put(lane, lane.part.context.timers.after(GRACE_NANOS, () -> expire(lane)));
         }
     }
@@ -54,7 +54,7 @@ final class EphemeralNames {
     private void expire(ClientLane lane) {
         remove(lane);
         lane.whenErasable(() -> {
-            boolean stillGone = lane.sessions.isEmpty() && isEphemeral(lane) && !absent.containsKey(lane);
+            boolean stillGone = !lane.isConnected() && isEphemeral(lane) && !absent.containsKey(lane);
             if (stillGone && lane.part.isOpen() && lane.port.lane(lane.id) == lane && holdsNothingOfValue(lane)) {
                 if (lane.port.operation() == Operation.PUT) {
                     lane.port.generations.noteExpiry(lane);

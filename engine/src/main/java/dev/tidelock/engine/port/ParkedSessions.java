@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
@@ -134,6 +135,16 @@ public final class ParkedSessions {
         @Override
         public void forget() {
             call(0, Session::forget);
+        }
+
+        @Override
+        public void authorize(Bearer bearer) {
+            call(0, session -> session.authorize(bearer));
+        }
+
+        @Override
+        public void beginStream() {
+            call(0, Session::beginStream);
         }
 
         @Override

@@ -33,6 +33,7 @@ public final class PortEnd extends OwnEnd {
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
     private int nextLane;
     private int lanesAside;
+    private boolean hasSuccessor;
     private boolean savesForSuccessor;
 
     final Generations generations;
@@ -45,6 +46,8 @@ public final class PortEnd extends OwnEnd {
     long waitingBytes;
 
     final Gaps gaps = new Gaps(this);
+    final AwaitedClients awaited = new AwaitedClients(this);
+    final Bearers bearers = new Bearers(region.context);
 
     /** When this leader took the port up. */
     final long beganNanos = region.context.nowNanos;
@@ -88,11 +91,19 @@ public final class PortEnd extends OwnEnd {
 
     /** See {@link Admin#saveRequestsAt}. */
     public boolean saveForSuccessor(boolean all) {
+        hasSuccessor = true;
         if (canBeReason()) {
             return true;
         }
         savesForSuccessor = all;
         return lanes().stream().allMatch(ClientLane::saveForSuccessor);
+    }
+
+    /** The port is about to close. In a move or a change, its successor is to wait for the streams that this redirects. */
+    public void beforeClosing(boolean moves) {
+        if (moves || hasSuccessor) {
+            lanes().forEach(lane -> lane.sessions.forEach(PortSession::expectRedirect));
+        }
     }
 
     /** See {@link Admin#streams}. */
@@ -163,7 +174,7 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isKnown() {
-        return !isOverLimit() && !gaps.areAwaited() && !hasLanesAside();
+        return !isOverLimit() && !gaps.areAwaited() && awaited.isEmpty() && !hasLanesAside();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidelock.engine.port;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
@@ -61,6 +62,12 @@ public final class PortSession implements Session {
 
     private boolean sentAgain;
     private boolean restored;
+    private @Nullable Bearer bearer;
+    private boolean stream;
+
+    /** Whether it only reads, and so may be anyone's. */
+    private boolean onlooker;
+
     private boolean pinned;
     private boolean announced;
     private boolean checkedIn;
@@ -75,11 +82,12 @@ public final class PortSession implements Session {
     }
 
     /** Stands for a session that asked for saved requests under an earlier leader or deployment. */
-    static PortSession restored(Context context, long ticket) {
+    static PortSession restored(Context context, long ticket, @Nullable Bearer bearer) {
         PortSession session = new PortSession(context, null);
         session.ticket = ticket;
         session.detached = true;
         session.restored = true;
+        session.bearer = bearer;
         session.sentNanos = context.nowNanos;
         return session;
     }
@@ -102,9 +110,11 @@ public final class PortSession implements Session {
         if (port.generations.enter(opened, current, opening)) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
             opened.withdrawDetached();
+            port.awaited.end(opened);
         }
         lane = opened;
         pinned = port.generations.pins(opening, port.generations.of(opened));
+        onlooker = opening.kind() == Opening.Kind.CALL && !opening.resume();
         opened.join(this);
         if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
@@ -200,6 +210,7 @@ public final class PortSession implements Session {
     @Override
     public void done(long seq) {
         if (lane != null) {
+            onlooker = false;
             lane.done(this, seq);
         }
     }
@@ -235,8 +246,41 @@ public final class PortSession implements Session {
     }
 
     @Override
+    public void authorize(Bearer shown) {
+        bearer = shown;
+    }
+
+    @Nullable
+    Bearer bearer() {
+        return bearer;
+    }
+
+    @Override
+    public void beginStream() {
+        stream = true;
+    }
+
+    boolean isStream() {
+        return stream;
+    }
+
+    boolean isSignOfClient() {
+        return !onlooker;
+    }
+
+    @Override
+    public void expectRedirect() {
+        if (stream && lane != null && lane.port.savesRequests()) {
+            lane.port.awaited.expect(lane);
+        }
+    }
+
+    @Override
     public void checkIn() {
         checkedIn = true;
+        if (lane != null) {
+            lane.noteReturn();
+        }
     }
 
     boolean hasCheckedIn() {
@@ -245,6 +289,9 @@ public final class PortSession implements Session {
 
     @Override
     public void close() {
+        if (stream && !detached && lane != null && lane.sessions.size() == 1 && checkedIn) {
+            lane.port.awaited.end(lane);
+        }
         caller = null;
         if (repeats != null) {
             repeats.close();

@@ -134,6 +134,7 @@ final class AssembledPart {
         forEachClient(ClientLane::saveChanges);
         if (stage == Stage.FROZEN || stage == Stage.LEFT) {
             live.clock.save();
+            ports.values().forEach(port -> port.beforeClosing(stage == Stage.LEFT));
         }
         boolean wasOpen = live.isOpen();
         live.write(new Effect.Enter(stage));

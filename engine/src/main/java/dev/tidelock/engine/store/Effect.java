@@ -96,6 +96,25 @@ public sealed interface Effect {
     /** An ephemeral writer was erased with that next seq. {@code key} is a hash, and only the latest keys are kept. */
     record Expiry(int end, long key, long nextSeq) implements Effect {}
 
+    /**
+     * Sets a number that a port keeps of a client, or erases it with 0. It is never negative. It is stored as an {@link Expiry} with a
+     * negative seq, which release 0.4.0 keeps and never finds.
+     */
+    record Note(int end, int lane, int kind, long value) implements Effect {
+        /** 1 while the client is expected back. */
+        public static final int AWAITED = 0;
+
+        // Of the token under which the client last had a request saved.
+        public static final int TOKEN = 1;
+        public static final int TOKEN_EXPIRY = 2;
+
+        static final int KINDS = 8;
+
+        static long key(int lane, int kind) {
+            return (long) lane * KINDS + kind;
+        }
+    }
+
     /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. */
     record NamesPage(int end, long number, long keys, ByteString bits) implements Effect {}
 

@@ -203,6 +203,13 @@ public final class EndStore {
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
     }
 
+    /** Release 0.4.0 keeps the notes of a client that has gone. */
+    void set(Effect.Note note) {
+        if (hasLedger(note.lane())) {
+            generations().set(note);
+        }
+    }
+
     void setCredit(Effect.Credit next) {
         credit = next;
     }

@@ -163,7 +163,7 @@ public final class RecordReader {
             case Format.SHARED_GENERATION -> new Effect.Generation(end(), small(), number(), number());
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.EPHEMERAL -> new Effect.Ephemeral(end(), small());
-            case Format.EXPIRY -> new Effect.Expiry(end(), number(), number());
+            case Format.EXPIRY -> expiryOrNote(end(), number(), number());
             case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), in.readBytes());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());
@@ -308,6 +308,12 @@ public final class RecordReader {
 
     private int small() throws IOException {
         return Math.toIntExact(number());
+    }
+
+    private static Effect expiryOrNote(int end, long key, long number) {
+        return number >= 0
+                ? new Effect.Expiry(end, key, number)
+                : new Effect.Note(end, (int) (key / Effect.Note.KINDS), (int) (key % Effect.Note.KINDS), ~number);
     }
 
     private long number() throws IOException {

@@ -235,6 +235,8 @@ public final class RecordWriter {
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Ephemeral name -> numbers(Format.EPHEMERAL, name.end(), name.lane());
             case Effect.Expiry expiry -> numbers(Format.EXPIRY, expiry.end(), expiry.key(), expiry.nextSeq());
+            case Effect.Note note ->
+                numbers(Format.EXPIRY, note.end(), Effect.Note.key(note.lane(), note.kind()), ~note.value());
             case Effect.NamesPage page -> {
                 numbers(Format.NAMES_PAGE, page.end(), page.number(), page.keys());
                 bytes.writeBytes(page.bits());

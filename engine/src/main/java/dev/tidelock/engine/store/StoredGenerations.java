@@ -25,6 +25,7 @@ public final class StoredGenerations {
     private final SequencedMap<Long, Effect.Tombstone> tombstones = new LinkedHashMap<>(0);
     private final Map<Integer, Effect.Ephemeral> ephemeral = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Expiry> expiries = new LinkedHashMap<>(0);
+    private final Map<Long, Effect.Note> notes = new LinkedHashMap<>(0);
     private final FormerNames former = new FormerNames();
 
     public long of(int lane) {
@@ -47,6 +48,11 @@ public final class StoredGenerations {
 
     public Effect.@Nullable Expiry expiry(long key) {
         return expiries.get(key);
+    }
+
+    public long note(int lane, int kind) {
+        Effect.Note note = notes.isEmpty() ? null : notes.get(Effect.Note.key(lane, kind));
+        return note == null ? 0 : note.value();
     }
 
     public int tombstones() {
@@ -73,6 +79,13 @@ public final class StoredGenerations {
     void forget(int lane) {
         byLane.remove(lane);
         ephemeral.remove(lane);
+        for (int kind = 0; kind < Effect.Note.KINDS && !notes.isEmpty(); kind++) {
+            notes.remove(Effect.Note.key(lane, kind));
+        }
+    }
+
+    void set(Effect.Note note) {
+        notes.compute(Effect.Note.key(note.lane(), note.kind()), (_, _) -> note.value() == 0 ? null : note);
     }
 
     void add(Effect.Ephemeral name) {
@@ -105,5 +118,6 @@ public final class StoredGenerations {
         tombstones.values().forEach(out);
         ephemeral.values().forEach(out);
         expiries.values().forEach(out);
+        notes.values().forEach(out);
     }
 }

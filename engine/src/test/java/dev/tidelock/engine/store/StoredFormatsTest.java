@@ -80,18 +80,18 @@ class StoredFormatsTest {
     @Test
     void everyEffectIsReadAsItWasWritten() throws IOException {
         RecordWriter writer = new RecordWriter();
-        Samples.effects(Format.VERSION).forEach(writer::write);
+        everyEffect().forEach(writer::write);
         ByteString record = writer.finish();
         List<Effect> read = new ArrayList<>();
         RecordReader.read(record, read::add);
 
         assertThat(record.newCodedInput().readSInt32()).isEqualTo(Format.VERSION);
-        assertThat(meanings(read)).isEqualTo(meanings(Samples.effects(Format.VERSION)));
+        assertThat(meanings(read)).isEqualTo(meanings(everyEffect()));
     }
 
     @Test
     void theSampleHasEveryEffect() {
-        assertThat(Samples.effects(Format.VERSION).stream().<Class<?>>map(Effect::getClass))
+        assertThat(everyEffect().stream().<Class<?>>map(Effect::getClass))
                 .containsAll(Stream.of(Effect.class, Effect.OnTable.class)
                         .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
                         .filter(Class::isRecord)
@@ -103,6 +103,16 @@ class StoredFormatsTest {
         ByteString later = ByteString.copyFrom(new byte[] {(byte) (2 * (Format.VERSION + 1))});
         assertThatThrownBy(() -> RecordReader.read(later, _ -> {}))
                 .hasMessageContaining("format " + (Format.VERSION + 1));
+    }
+
+    /** No release's sample has a note yet. */
+    private static List<Effect> everyEffect() {
+        return Stream.concat(
+                        Samples.effects(Format.VERSION).stream(),
+                        Stream.of(
+                                new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
+                                new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
+                .toList();
     }
 
     private static List<Object> contents(PartStore part) {

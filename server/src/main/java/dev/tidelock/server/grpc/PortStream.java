@@ -229,7 +229,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                     .build());
         } else {
             atEnd.add(roundTrips.join(call, admitted.connector(), route.shard()));
-            session.reportSuccessors();
+            session.beginStream(Objects.requireNonNull(accessGrant).bearer());
             backpressure.watch(session);
             if (reconnects && route.operation() == Operation.TAKE) {
                 workerWatch = new WorkerWatch(

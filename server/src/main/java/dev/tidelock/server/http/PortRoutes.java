@@ -194,7 +194,7 @@ final class PortRoutes {
         private CompletableFuture<Response> carry(Request.Builder request) {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
             CompletableFuture<Response> answer =
-                    forwarder.carry(request.build(), pass.grants(), Duration.ofMillis(timeoutMillis), asker);
+                    forwarder.carry(request.build(), pass, Duration.ofMillis(timeoutMillis), asker);
             CompletableFuture<Response> granted = Cancellable.map(answer, this::ifStillGranted);
             Runnable endWatch = GrantWatch.start(pass, asker.thread(), refusal -> {
                 // Ending the reply withdraws the request. Ending only its way to the leader lets a saved one wait on.

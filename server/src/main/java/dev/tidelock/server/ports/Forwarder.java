@@ -11,7 +11,7 @@ import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.api.Requester;
-import dev.tidelock.server.security.Grants;
+import dev.tidelock.server.security.AccessGrant;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,14 +48,15 @@ public final class Forwarder {
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.
      */
-    public CompletableFuture<Response> carry(Request asked, Grants grants, Duration timeout, Requester requester) {
+    public CompletableFuture<Response> carry(Request asked, AccessGrant grant, Duration timeout, Requester requester) {
         Request request = withDirection(asked);
-        PortClient client = PortClient.admit(request.getOpen(), grants);
+        PortClient client = PortClient.admit(request.getOpen(), grant.grants());
         var batch = new Batch(request, client);
         if (!batch.rejected().isEmpty()) {
             throw Failure.exception(batch.rejected().getFirst().getRejected());
         }
-        var forwardedRequest = new ForwardedRequest(this, ports, LeaderRequest.of(client, batch), timeout, requester);
+        var forwardedRequest =
+                new ForwardedRequest(this, ports, LeaderRequest.of(client, grant.bearer(), batch), timeout, requester);
         CompletableFuture<Response> result = forwardedRequest.start();
         var _ = result.whenComplete((_, _) -> {
             if (result.isCancelled() && isLive()) {

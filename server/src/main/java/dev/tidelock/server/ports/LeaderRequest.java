@@ -7,11 +7,14 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.server.security.Grants;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the server that took a single request asks of a leader.
@@ -20,14 +23,17 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param withdraws whether it takes back the operations that {@code batch} recalls
  * @param again whether an earlier try may have reached a leader
  */
-record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdraws, boolean again) {
+record LeaderRequest(
+        PortClient client, @Nullable Bearer bearer, Batch batch, long ticket, boolean withdraws, boolean again) {
     private static final int HEADER_BYTES = Long.BYTES + 1;
 
     // Fields that only servers add to a request. Release 0.4.0 skips them.
     private static final int AGAIN_FIELD = 1000;
+    private static final int BEARER_FIELD = 1001;
 
-    static LeaderRequest of(PortClient client, Batch batch) {
-        return new LeaderRequest(client, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false, false);
+    static LeaderRequest of(PortClient client, @Nullable Bearer bearer, Batch batch) {
+        return new LeaderRequest(
+                client, bearer, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false, false);
     }
 
     /** The server that took the request has checked its token, and servers trust each other. */
@@ -37,10 +43,16 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
         PortClient client = PortClient.admit(request.getOpen(), Grants.ALL);
         return new LeaderRequest(
                 client,
+                bearerOf(request),
                 new Batch(request, client),
                 header.getLong(),
                 header.get() != 0,
                 request.getUnknownFields().hasField(AGAIN_FIELD));
+    }
+
+    private static @Nullable Bearer bearerOf(Request request) {
+        List<Long> numbers = request.getUnknownFields().getField(BEARER_FIELD).getFixed64List();
+        return numbers.isEmpty() ? null : new Bearer(numbers.get(0), numbers.get(1));
     }
 
     /** Reads no more than the header. */
@@ -59,6 +71,14 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
     ByteString toBytes() {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putLong(ticket).put((byte) (withdraws ? 1 : 0));
         var added = UnknownFieldSet.newBuilder();
+        if (bearer != null) {
+            added.addField(
+                    BEARER_FIELD,
+                    UnknownFieldSet.Field.newBuilder()
+                            .addFixed64(bearer.id())
+                            .addFixed64(bearer.expiresMillis())
+                            .build());
+        }
         if (again) {
             added.mergeVarintField(AGAIN_FIELD, 1);
         }
@@ -68,13 +88,14 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
     }
 
     LeaderRequest withTimes(long timeoutNanos, long waitedNanos, boolean triedBefore) {
-        return new LeaderRequest(client, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws, triedBefore);
+        return new LeaderRequest(
+                client, bearer, batch.withTimes(timeoutNanos, waitedNanos), ticket, withdraws, triedBefore);
     }
 
     LeaderRequest following(long generation) {
         Open open = client.open().toBuilder().setFollows(generation).build();
         return new LeaderRequest(
-                PortClient.admit(open, client.grants()), batch.withOpen(open), ticket, withdraws, again);
+                PortClient.admit(open, client.grants()), bearer, batch.withOpen(open), ticket, withdraws, again);
     }
 
     Opening.Kind kind() {
@@ -95,7 +116,7 @@ record LeaderRequest(PortClient client, Batch batch, long ticket, boolean withdr
                 .setRecall(Recall.newBuilder().setFirstSeq(batch.firstSeq()).setCount(batch.operations()))
                 .build();
         PortClient anyGeneration = PortClient.admit(request.getOpen(), client.grants());
-        return new LeaderRequest(anyGeneration, new Batch(request, anyGeneration), ticket, true, false);
+        return new LeaderRequest(anyGeneration, null, new Batch(request, anyGeneration), ticket, true, false);
     }
 
     void applyTo(Session session) {

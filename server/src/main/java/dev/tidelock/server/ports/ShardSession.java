@@ -7,6 +7,7 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.PortName;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
@@ -132,12 +133,19 @@ public final class ShardSession {
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
     }
 
-    /** Passes on news of a likely successor, which only a session that lasts has a use for. */
-    public void reportSuccessors() {
-        stopWatchingSuccessors = leadership.onSuccessor(
-                client.connector(),
-                successor -> thread.execute(() -> deliver(
-                        Response.newBuilder().setNextLeader(successor.address()).build())));
+    /** For a session that lasts. Its client and its engine hear of each likely successor. */
+    public void beginStream(@Nullable Bearer bearer) {
+        tell(open -> {
+            open.beginStream();
+            if (bearer != null) {
+                open.authorize(bearer);
+            }
+        });
+        stopWatchingSuccessors = leadership.onSuccessor(client.connector(), successor -> {
+            tell(Session::expectRedirect);
+            thread.execute(() -> deliver(
+                    Response.newBuilder().setNextLeader(successor.address()).build()));
+        });
     }
 
     /** A bare ping wakes the shard only if it is the first to ask after a {@code done}, or the port is closed. */
@@ -151,9 +159,13 @@ public final class ShardSession {
 
     /** See {@link Session#checkIn}. */
     public void checkIn() {
+        tell(Session::checkIn);
+    }
+
+    private void tell(Consumer<Session> news) {
         leadership.submit(port, 0, _ -> {
             if (session != null) {
-                session.checkIn();
+                news.accept(session);
             }
         });
     }

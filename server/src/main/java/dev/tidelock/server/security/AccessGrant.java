@@ -1,5 +1,8 @@
 package dev.tidelock.server.security;
 
+import dev.tidelock.engine.Bearer;
+import org.jspecify.annotations.Nullable;
+
 /** Who is asking: the grants of a token that was good when it was shown. */
 @FunctionalInterface
 public interface AccessGrant {
@@ -13,7 +16,12 @@ public interface AccessGrant {
      */
     Grants grants();
 
-    /** Then its saved requests are withdrawn. Those of a token that has only expired wait for the repeat with its successor. */
+    /** Null without credentials. */
+    default @Nullable Bearer bearer() {
+        return null;
+    }
+
+    /** Then its client is not expected back, as that of a token that has only expired is. */
     default boolean isRevoked() {
         return false;
     }

@@ -21,6 +21,11 @@ public interface Authenticator {
      */
     AccessGrant admit(@Nullable String authorization);
 
+    /** By a token's {@link dev.tidelock.engine.Bearer#id}. While the list is faulty, none is known to be. */
+    default boolean isRevoked(long token) {
+        return false;
+    }
+
     /** Why nobody is admitted now, in words that follow "this server". */
     default Optional<String> fault() {
         return Optional.empty();

@@ -1,8 +1,10 @@
 package dev.tidelock.server.security;
 
+import com.google.common.hash.Hashing;
 import dev.tidelock.server.api.Failure;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,12 @@ final class RevokedTokens {
     private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\uFEFF?\\s*(#.*)?");
 
-    private record Reading(Set<String> ids, @Nullable String fault, long atNanos) {
+    private record Reading(
+            Set<String> ids, Set<Long> numbers, @Nullable String fault, long atNanos) {
+        Reading(Set<String> ids, @Nullable String fault, long atNanos) {
+            this(ids, ids.stream().map(RevokedTokens::number).collect(Collectors.toSet()), fault, atNanos);
+        }
+
         boolean isOld() {
             return System.nanoTime() - atNanos > REREAD_NANOS;
         }
@@ -52,9 +60,18 @@ final class RevokedTokens {
         return reading.ids().contains(id);
     }
 
-    /** By the latest reading. */
-    boolean wasListed(String id) {
-        return last.ids().contains(id);
+    /** The id as the log has it. */
+    static long number(String id) {
+        return Math.max(
+                1,
+                Hashing.farmHashFingerprint64()
+                                .hashString(id, StandardCharsets.UTF_8)
+                                .asLong()
+                        >>> 1);
+    }
+
+    boolean isListed(long number) {
+        return current().numbers().contains(number);
     }
 
     /** See {@link Authenticator#fault}. */

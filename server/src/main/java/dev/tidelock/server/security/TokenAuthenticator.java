@@ -7,6 +7,7 @@ import com.auth0.jwt.exceptions.TokenExpiredException;
 import com.auth0.jwt.interfaces.JWTVerifier;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.net.TlsIdentity;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
@@ -56,9 +57,20 @@ final class TokenAuthenticator implements Authenticator {
 
             @Override
             public boolean isRevoked() {
-                return revoked.wasListed(token.id());
+                return revoked.isListed(RevokedTokens.number(token.id()));
+            }
+
+            @Override
+            public Bearer bearer() {
+                return new Bearer(
+                        RevokedTokens.number(token.id()), token.expires().toEpochMilli());
             }
         };
+    }
+
+    @Override
+    public boolean isRevoked(long token) {
+        return revoked.isListed(token);
     }
 
     @Override

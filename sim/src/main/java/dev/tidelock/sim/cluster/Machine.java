@@ -24,6 +24,7 @@ final class Machine implements Host {
     };
 
     long recovery;
+    long revokedToken;
     ChunkIo chunks = ChunkIo.NONE;
 
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
@@ -35,6 +36,11 @@ final class Machine implements Host {
 
     void heard(int shard) {
         heardNanos.put(shard, simulatedNanos.getAsLong());
+    }
+
+    @Override
+    public boolean isRevoked(long token) {
+        return token == revokedToken;
     }
 
     @Override

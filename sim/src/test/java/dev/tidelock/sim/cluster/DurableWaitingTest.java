@@ -5,6 +5,7 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Limits;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Value;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,19 @@ class DurableWaitingTest {
         cluster.run(100);
         cluster.elect(0);
         assertThat(takeWaits(2)).isFalse();
+    }
+
+    @Test
+    void aPeekRenewsNoLease() {
+        strike(Mishap.FAILOVER, "out", takeOne(NO_TIMEOUT));
+        cluster.run(9000);
+        var peek = new Opening(Opening.Kind.CALL, false, Opening.ANY_GENERATION, Opening.ANY_GENERATION, 0);
+        cluster.host(0)
+                .engine
+                .open(World.NAME, "out", "reader", peek, cluster.open("in"))
+                .detach();
+        cluster.run(1100);
+        assertThat(takeWaits()).isFalse();
     }
 
     @Test

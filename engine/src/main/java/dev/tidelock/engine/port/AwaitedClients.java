@@ -1,0 +1,81 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Timers;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A port's clients that a healthy cluster has sent away, and that may have a request of which the log knows nothing. Until each is back
+ * or its lease is over, no step relies on the absence of a request here. The log names them, so their next leader or deployment waits too.
+ */
+final class AwaitedClients {
+    private final PortEnd port;
+
+    /** Of each client that the log names. */
+    private final Map<ClientLane, Timers.Timer> leases = new HashMap<>(0);
+
+    private final Set<ClientLane> absent = new HashSet<>(0);
+
+    AwaitedClients(PortEnd port) {
+        this.port = port;
+    }
+
+    boolean isEmpty() {
+        return absent.isEmpty();
+    }
+
+    boolean contains(ClientLane lane) {
+        return absent.contains(lane);
+    }
+
+    /** The client is about to be sent away. */
+    void expect(ClientLane lane) {
+        lane.setNote(Effect.Note.AWAITED, 1);
+        Timers.Timer earlier =
+                leases.put(lane, port.region.context.timers.after(DurableWaiting.LEASE_NANOS, () -> end(lane)));
+        if (earlier != null) {
+            earlier.cancel();
+        }
+    }
+
+    /** The client has been sent away. */
+    void await(ClientLane lane) {
+        if (port.canBeReason()) {
+            expect(lane);
+            absent.add(lane);
+            port.changed();
+        } else {
+            lane.setNote(Effect.Note.AWAITED, 0);
+        }
+    }
+
+    void restore(ClientLane lane) {
+        if (lane.note(Effect.Note.AWAITED) != 0) {
+            await(lane);
+        }
+    }
+
+    /** The client is back, or is not coming. */
+    void end(ClientLane lane) {
+        if (!leases.isEmpty() && leases.containsKey(lane) && lane.part.isOpen()) {
+            remove(lane);
+            lane.setNote(Effect.Note.AWAITED, 0);
+            lane.part.noteActivity();
+            lane.forgetIfBlank();
+        }
+    }
+
+    /** Leaves the log as it is. */
+    void remove(ClientLane lane) {
+        Timers.Timer lease = leases.remove(lane);
+        if (lease != null) {
+            lease.cancel();
+        }
+        if (absent.remove(lane)) {
+            port.changed();
+        }
+    }
+}

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""A saved request ends within a second of its token, also when no connection holds it any more.
+
+A put waits at a high input, and the server that took it is killed: a forwarder, or with `--via leader` the port's
+leader. Then its token is revoked, or expires. A take 2 s later must get nothing. With `--control` the token stays
+good, and the take must get the item.
+"""
+
+import json
+import ssl
+import time
+from http.client import HTTPException, HTTPSConnection
+from typing import Any
+
+from harness.cluster import Verdict, background, finish, now, options, require, run, spawn, until
+from harness.servers_by_hand import ByHand
+
+TOKEN_SECONDS = 15
+
+
+def case() -> Verdict:
+    args = options(way=("revoke", "expire"), via=("forwarder", "leader"), control=False)
+    with ByHand(heap="512m") as cluster:
+        folder = cluster.root / "credentials"
+        finish(spawn("credentials", "init", *[f"s{n}=127.0.0.1" for n in (1, 2, 3)], "--dir", folder)).check()
+        for index in range(3):
+            cluster.launch(index, [0, 1, 2], "--credentials", folder / f"servers/s{index + 1}")
+        admin = (folder / "admin.token").read_text().strip()
+        context = ssl.create_default_context(cafile=folder / "ca.pem")
+
+        def call(via: int, method: str, body: dict[str, Any], token: str = admin) -> Any:
+            link = HTTPSConnection("127.0.0.1", cluster.port + 3 * via + 1, context=context, timeout=90)
+            try:
+                link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token}"})
+                return json.load(link.getresponse())
+            except (OSError, HTTPException):
+                return {}
+
+        env = {"TIDELOCK_CLUSTER": cluster.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem")}
+        source = cluster.file("p.treo", "import reo.prioritymerger; p(hi, lo, out) { prioritymerger(hi, lo, out) }")
+        env["TIDELOCK_TOKEN"] = admin
+        require(until(lambda: finish(spawn("deploy", source, env=env)).code == 0, 90), "the cluster did not start")
+        require(until(lambda: finish(spawn("status", "--check", env=env)).code == 0, 90), "it is not healthy")
+        leader = cluster.index(call(0, "status", {"connector": "p"})["connectors"][0]["fragments"][0]["server"])
+        via = leader if args.via == "leader" else (leader + 1) % 3
+        expires = args.way == "expire" and not args.control
+        grants = "--client", "crane", "--put", "p/hi", "--lifetime", f"{TOKEN_SECONDS}s" if expires else "1h"
+        token = json.loads(finish(spawn("credentials", "token", *grants, "--dir", folder, "--json")).check().out)
+        issued = now()
+        put = {"port": "p/hi", "client": "crane", "seq": 1, "value": "item", "timeoutMs": 80_000}
+        answer = background(lambda: call(via, "put", put, token["token"]))
+        time.sleep(4)
+        require(not answer.done(), "the put did not wait")
+        cluster.stop(via, "kill")
+        if expires:
+            time.sleep(max(0, issued + TOKEN_SECONDS - now()))
+        elif not args.control:
+            for server in cluster.servers:
+                (folder / "servers" / server.id / "revoked.txt").write_text(token["id"] + "\n")
+        time.sleep(2)
+
+        def take() -> Any:
+            return call((via + 1) % 3, "take", {"port": "p/out", "client": "r", "seq": 1, "timeoutMs": 1000})
+
+        require(until(lambda: take().get("outcome") in ("completed", "refused"), 30), "the take got no outcome")
+        taken = take()
+    return ("value" in taken) == args.control, f"the take got {taken}"
+
+
+run(case)

@@ -1,0 +1,149 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Bearer;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A reader behind a lossy that is redirected, or whose token ends. */
+class SentAwayTest {
+    private static final String TAP = "(in, out) { lossy(in, out) }";
+    private static final long TOKEN = 77;
+
+    private final Lockstep cluster = new Lockstep(TAP, "in=0 out=0");
+
+    enum Upkeep {
+        CHANGE,
+        CHANGE_AND_RESTART,
+        MOVE,
+        HANDOVER
+    }
+
+    enum Parting {
+        BROKEN_CONNECTION,
+        SILENT_FORWARDER,
+        RESTART,
+        CHANGE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLossyWaitsForTheTakeOfARedirectedStream(Upkeep upkeep) throws IOException {
+        redirect(upkeep);
+        Service writer = put();
+        cluster.run(9000);
+        assertThat(writer.hears()).isEmpty();
+        assertThatATakeGetsTheItem();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void butOnlyForItsLease(Upkeep upkeep) throws IOException {
+        redirect(upkeep);
+        Service writer = put();
+        cluster.run(10_100);
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void andNotOnceItIsBackWithoutOne() throws IOException {
+        redirect(Upkeep.CHANGE);
+        stream().session.checkIn();
+        cluster.run(5);
+        cluster.restart(cluster.shardOf("out"));
+        cluster.run(1000);
+        assertThat(put().hears()).containsExactly("1 completed");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRevokedTokensSavedTakeGetsNothing(Parting parting) throws IOException {
+        saveTake(new Bearer(TOKEN, Long.MAX_VALUE), parting);
+        cluster.hostOf("out").machine.revokedToken = TOKEN;
+        cluster.run(250);
+        assertThat(put().hears()).containsExactly("1 completed");
+        assertThatNothingIsKept();
+    }
+
+    @Test
+    void norInANewLeadersFirstTurn() throws IOException {
+        saveTake(new Bearer(TOKEN, Long.MAX_VALUE), Parting.RESTART);
+        cluster.hostOf("out").machine.revokedToken = TOKEN;
+        assertThat(put().hears()).containsExactly("1 completed");
+        assertThatNothingIsKept();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anExpiredTokensSavedTakeLeavesTheItemToItsRepeat(Parting parting) throws IOException {
+        saveTake(new Bearer(TOKEN, cluster.millis() + 3000), parting);
+        cluster.run(3250);
+        assertThat(put().hears()).isEmpty();
+        assertThatNothingIsKept();
+        assertThatATakeGetsTheItem();
+    }
+
+    private void redirect(Upkeep upkeep) throws IOException {
+        Service reader = stream();
+        cluster.run(5);
+        switch (upkeep) {
+            case CHANGE, CHANGE_AND_RESTART -> cluster.change(TAP, "in=1 out=2").finish();
+            case MOVE -> {
+                cluster.addShard(1);
+                cluster.move(1, _ -> cluster.movePorts(1));
+                cluster.runUntil(500, () -> cluster.shardOf("out") == 1);
+            }
+            case HANDOVER -> {
+                reader.session.expectRedirect();
+                cluster.run(5);
+                cluster.elect(0);
+            }
+        }
+        if (upkeep == Upkeep.CHANGE_AND_RESTART) {
+            cluster.restart(2);
+        }
+    }
+
+    private void saveTake(Bearer bearer, Parting parting) throws IOException {
+        Service reader = cluster.open("out");
+        reader.session.authorize(bearer);
+        reader.take();
+        cluster.run(5);
+        switch (parting) {
+            case BROKEN_CONNECTION -> reader.session.detach();
+            case SILENT_FORWARDER -> {}
+            case RESTART -> cluster.restart(0);
+            case CHANGE -> cluster.change(TAP, "in=1 out=2").finish();
+        }
+    }
+
+    private Service stream() {
+        Service reader = cluster.open("out");
+        reader.session.beginStream();
+        return reader;
+    }
+
+    private Service put() {
+        Service writer = cluster.open("in");
+        writer.put(item(1));
+        return writer;
+    }
+
+    private void assertThatATakeGetsTheItem() {
+        Service back = stream();
+        back.take();
+        back.session.checkIn();
+        cluster.run(200);
+        assertThat(back.taken).containsExactly(item(1));
+    }
+
+    private void assertThatNothingIsKept() {
+        Service again = cluster.open("out");
+        again.session.recall(1);
+        assertThat(again.hears()).containsExactly("1 CONFLICT");
+    }
+}
