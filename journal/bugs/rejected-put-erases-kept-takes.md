@@ -6,6 +6,7 @@
 
 **Fix.** A `done` that comes with operations counts only at a port of their direction (`Session.doneBefore`).
 
-**Still open.** At the right port, the `done` of a request that is rejected as a conflict or for a limit is applied.
+**Second fix.** At the right port, the `done` of a request that got 410, 422 or 429 was still applied. Now it waits until one of the request's operations is accepted, which is judged as if it had been applied.
+A stream's `done` stands by itself: it has its own answer, `done_saved`, for which the libraries wait.
 
-**Test.** The fault script `rejected_put_erases_kept_takes.py`.
+**Tests.** `LimitsTest.aDoneThatComesWithTheWrongOperationErasesNothing` and `aSingleRequestThatIsRejectedErasesNothing`.

@@ -31,7 +31,10 @@ public interface Session {
      */
     void withdraw(long seq);
 
-    /** A {@link #done} that comes with operations. If the port has the other direction, it was meant for another, and does nothing. */
+    /**
+     * A {@link #done} that comes with operations. If the port has the other direction, it was meant for another, and does nothing. Nor
+     * does that of a session with a ticket, unless one of its operations is accepted, since its client hears only an error then.
+     */
     default void doneBefore(Operation operation, long seq) {
         done(seq);
     }

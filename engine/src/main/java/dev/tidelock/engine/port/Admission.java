@@ -21,19 +21,21 @@ final class Admission {
         Ledger ledger = lane.ledger;
         long fingerprint = LiveEnd.fingerprint(value);
         Request known = lane.waiting.get(seq);
-        if (seq <= ledger.done()) {
-            rejectAsGone(ledger, session, seq);
+        long done = session.doneIfAccepted(ledger);
+        if (seq <= done) {
+            rejectAsGone(done, session, seq);
         } else if (seq < ledger.nextSeq()) {
             session.repeat(ledger, seq, fingerprint, Repeats.Conflict.REJECT);
         } else if (known != null && known.fingerprint != fingerprint) {
             rejectAsConflict(session, seq);
-        } else if (seq - ledger.done() > Limits.OPERATIONS_PER_CLIENT) {
+        } else if (seq - done > Limits.OPERATIONS_PER_CLIENT) {
             session.reject(
                     seq,
                     Problem.TOO_MANY,
                     "seq " + seq + " is more than " + Limits.OPERATIONS_PER_CLIENT + " past the client's done, "
-                            + ledger.done());
+                            + done);
         } else if (timeoutNanos == Session.CANCELLED && lane.timeouts.mayRefuseAtOnce(seq)) {
+            session.noteAccepted(lane, seq);
             lane.timeouts.refuseFirst(fingerprint);
             session.answer(seq, ledger.outcome(seq), false);
         } else if (known == null && value != null && !lane.port.hasRoomToWait(value, seq == ledger.nextSeq())) {
@@ -84,7 +86,7 @@ final class Admission {
 
     static void recall(Ledger ledger, PortSession session, long seq) {
         if (seq <= ledger.done()) {
-            rejectAsGone(ledger, session, seq);
+            rejectAsGone(ledger.done(), session, seq);
         } else if (seq < ledger.nextSeq()) {
             session.repeat(ledger, seq, Repeats.ANY_VALUE, Repeats.Conflict.REJECT);
         } else {
@@ -100,11 +102,11 @@ final class Admission {
         return "seq " + seq + " was used with another value";
     }
 
-    private static void rejectAsGone(Ledger ledger, PortSession session, long seq) {
-        session.reject(seq, Problem.GONE, gone(ledger, seq));
+    private static void rejectAsGone(long done, PortSession session, long seq) {
+        session.reject(seq, Problem.GONE, gone(done, seq));
     }
 
-    static String gone(Ledger ledger, long seq) {
-        return "seq " + seq + " is at or below the client's done, " + ledger.done();
+    static String gone(long done, long seq) {
+        return "seq " + seq + " is at or below the client's done, " + done;
     }
 }

@@ -208,6 +208,7 @@ public final class ClientLane extends Lane {
 
     /** Lets a request wait that {@link Admission} has let through. */
     void admit(PortSession session, long seq, @Nullable Value value, long timeoutNanos) {
+        session.noteAccepted(this, seq);
         timeouts.beforeAsking(seq);
         if (durable != null) {
             durable.beforeAsking(session, seq);
@@ -232,6 +233,7 @@ public final class ClientLane extends Lane {
 
     /** The same for a range without a timeout, which are takes if {@code values} is null. */
     void admitAll(PortSession session, long firstSeq, int count, @Nullable List<Value> values) {
+        session.noteAccepted(this, firstSeq);
         timeouts.beforeAsking(firstSeq);
         waiting.append(session, count, values);
         session.noteWaiting(firstSeq);
@@ -264,8 +266,13 @@ public final class ClientLane extends Lane {
         inherited = seq + 1;
     }
 
+    /** Whether it is, or an earlier leader may have answered it. */
+    boolean mayBeSettled(long seq) {
+        return seq < position() || port.recovering || seq < Math.min(inherited, cursor);
+    }
+
     void done(PortSession session, long seq) {
-        if (seq >= position() && (port.recovering || seq < Math.min(inherited, cursor))) {
+        if (seq >= position() && mayBeSettled(seq)) {
             onceReleased.add(() -> session.done(seq));
         } else if (seq >= position()) {
             session.failAndDetach(
@@ -294,7 +301,7 @@ public final class ClientLane extends Lane {
     public void rejectOtherValue(long seq, long fingerprint) {
         Request request = waiting.get(seq);
         if (request != null && request.fingerprint != fingerprint) {
-            request.sessions().forEach(session -> Admission.rejectAsConflict(session, seq));
+            request.sessions().forEach(session -> session.rejectLate(seq));
             drop(seq);
         }
     }

@@ -75,6 +75,8 @@ public final class PortSession implements Session {
     private boolean detached;
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
+    private long pendingDone;
+    private long firstConflict = Long.MAX_VALUE;
 
     public PortSession(Context context, @Nullable Caller caller) {
         this.context = context;
@@ -152,8 +154,30 @@ public final class PortSession implements Session {
 
     @Override
     public void doneBefore(Operation operation, long seq) {
-        if (lane != null && lane.port.operation() == operation) {
+        if (lane == null || lane.port.operation() != operation) {
+            return;
+        }
+        if (hasTicket() && lane.mayBeSettled(seq)) {
+            pendingDone = seq;
+        } else {
             done(seq);
+        }
+    }
+
+    /** What the client's done will be if its next operation is accepted. */
+    long doneIfAccepted(Ledger ledger) {
+        return Math.clamp(pendingDone, ledger.done(), ledger.nextSeq() - 1);
+    }
+
+    /** An operation waits, or has its outcome. One that an earlier leader has settled may yet turn out to be a conflict. */
+    void noteAccepted(ClientLane at, long seq) {
+        if (pendingDone > 0) {
+            at.whenCaughtUp(() -> {
+                if (pendingDone > 0 && seq < firstConflict && at.part.isOpen() && at.port.store.holds(at.ledger)) {
+                    at.done(this, pendingDone);
+                    pendingDone = 0;
+                }
+            });
         }
     }
 
@@ -376,8 +400,13 @@ public final class PortSession implements Session {
 
     /** Answers with a kept outcome, if it is of an operation with that fingerprint. */
     void repeat(Ledger ledger, long seq, long fingerprint, Repeats.Conflict conflict) {
+        ClientLane at = lane;
+        Runnable accepted = at == null || pendingDone == 0 ? null : () -> noteAccepted(at, seq);
         if (ledger.find(seq) instanceof Effect.Use outcome) {
             if (Repeats.matches(outcome, fingerprint)) {
+                if (accepted != null) {
+                    accepted.run();
+                }
                 answer(seq, outcome, false);
             } else {
                 tellCounted(listener -> conflict.answer(listener, seq));
@@ -388,12 +417,22 @@ public final class PortSession implements Session {
                 caller = repeats;
             }
             gathering = null;
-            repeats.add(ledger, seq, fingerprint, conflict);
+            repeats.add(
+                    ledger,
+                    seq,
+                    fingerprint,
+                    accepted == null ? conflict : conflict.orElse(() -> context.timers.after(0, accepted)));
         }
     }
 
     boolean isCongested() {
         return caller != null && caller.isCongested();
+    }
+
+    /** The operation had been accepted. */
+    void rejectLate(long seq) {
+        firstConflict = Math.min(firstConflict, seq);
+        Admission.rejectAsConflict(this, seq);
     }
 
     void reject(long seq, Problem problem, String message) {

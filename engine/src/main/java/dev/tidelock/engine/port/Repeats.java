@@ -48,6 +48,23 @@ final class Repeats implements Caller {
         Conflict REJECT = (caller, seq) -> caller.rejected(seq, Problem.CONFLICT, Admission.otherValue(seq));
 
         void answer(Caller caller, long seq);
+
+        /** The repeat had the same value. */
+        default void noteNone() {}
+
+        default Conflict orElse(Runnable accepted) {
+            return new Conflict() {
+                @Override
+                public void answer(Caller caller, long seq) {
+                    Conflict.this.answer(caller, seq);
+                }
+
+                @Override
+                public void noteNone() {
+                    accepted.run();
+                }
+            };
+        }
     }
 
     private final Context context;
@@ -224,7 +241,7 @@ final class Repeats implements Caller {
             while (seq <= lastSeq && !(ending && readFailed)) {
                 if (seq <= ledger.done()) {
                     found = List.of();
-                    caller.rejected(seq, Problem.GONE, Admission.gone(ledger, seq));
+                    caller.rejected(seq, Problem.GONE, Admission.gone(ledger.done(), seq));
                     seq++;
                 } else if (!lookUp() || !tellFound()) {
                     return false;
@@ -319,6 +336,7 @@ final class Repeats implements Caller {
 
         private void answer(Effect.Use outcome) {
             if (matches(outcome, fingerprint)) {
+                conflict.noteNone();
                 tell(caller, seq++, outcome);
             } else {
                 conflict.answer(caller, seq++);

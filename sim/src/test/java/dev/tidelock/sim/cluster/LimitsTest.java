@@ -61,6 +61,31 @@ class LimitsTest {
     }
 
     @Test
+    void aSingleRequestThatIsRejectedErasesNothing() {
+        Lockstep cluster = new Lockstep("(in, out) { fifo<2>(in, out) }", "");
+        Service in = cluster.open("in");
+        LongStream.rangeClosed(1, 3).forEach(seq -> in.put(Service.item(seq)));
+        cluster.run(10);
+        long pastWindow = Limits.OPERATIONS_PER_CLIENT + 2;
+
+        assertThat(putWithDone(cluster, 2, LARGE)).contains("2 CONFLICT");
+        assertThat(putWithDone(cluster, 3, LARGE)).contains("3 CONFLICT");
+        assertThat(putWithDone(cluster, pastWindow, LARGE)).contains(pastWindow + " TOO_MANY");
+        assertThat(cluster.open("in").hears()).containsExactly("opened at 3 after done 0");
+
+        assertThat(putWithDone(cluster, pastWindow - 1, LARGE)).noneMatch(word -> word.contains("TOO_MANY"));
+        assertThat(cluster.open("in").hears()).containsExactly("opened at 3 after done 1");
+    }
+
+    private static List<String> putWithDone(Lockstep cluster, long seq, Value value) {
+        Service forwarder = cluster.open("in");
+        forwarder.session.identify(seq);
+        forwarder.session.doneBefore(Operation.PUT, 1);
+        forwarder.session.put(seq, value, Session.NO_TIMEOUT);
+        return forwarder.hears();
+    }
+
+    @Test
     void blockedWritersLeaveRoomForThePutThatTheyWaitFor() {
         Lockstep cluster = new Lockstep("(in, approval) { syncdrain(in, approval) }", "");
         for (long writer = 0; writer < 2L * Limits.WAITING_BYTES / MEBIBYTE; writer++) {
