@@ -14,7 +14,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from harness.cluster import Verdict, background, now, options, require, run
+from harness.cluster import Json, Verdict, background, now, options, require, run
 from harness.port_stream import Stream, connect, takes
 from harness.sites import Sites
 
@@ -79,11 +79,12 @@ def case() -> Verdict:
         readers = [background(lambda number=number: read(number)) for number in range(len(PORTS))]
         body = {"name": "feed", "connector": connector, "placement": [{"nodes": "*", "site": "b"}]}
         leader = c.leader("feed")
-        method, request = {
+        ways: dict[str, tuple[str, Json]] = {
             "change": ("deploy", body | {"confirm": not args.control}),
             "move": ("move", {"connector": "feed", "to": c.servers[c.others(leader)[0]].id}),
             "demote": ("demote", {"server": c.servers[leader].id}),
-        }["change" if args.control else args.way]
+        }
+        method, request = ways["change" if args.control else args.way]
         time.sleep(0 if args.way == "change" else 1)
         change = background(lambda: c.call(method, request).check())
         sent, puts = dict[int, float](), []

@@ -28,11 +28,11 @@ def case() -> Verdict:
         admin = (folder / "admin.token").read_text().strip()
         context = ssl.create_default_context(cafile=folder / "ca.pem")
 
-        def call(via: int, method: str, body: dict[str, Any], token: str = admin) -> Any:
+        def call(via: int, method: str, body: dict[str, Any], token: str = admin) -> dict[str, Any]:
             link = HTTPSConnection("127.0.0.1", cluster.port + 3 * via + 1, context=context, timeout=90)
             try:
                 link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token}"})
-                return json.load(link.getresponse())
+                return dict(json.load(link.getresponse()))
             except (OSError, HTTPException):
                 return {}
 
@@ -59,7 +59,7 @@ def case() -> Verdict:
                 (folder / "servers" / server.id / "revoked.txt").write_text(token["id"] + "\n")
         time.sleep(2)
 
-        def take() -> Any:
+        def take() -> dict[str, Any]:
             return call((via + 1) % 3, "take", {"port": "p/out", "client": "r", "seq": 1, "timeoutMs": 1000})
 
         require(until(lambda: take().get("outcome") in ("completed", "refused"), 30), "the take got no outcome")

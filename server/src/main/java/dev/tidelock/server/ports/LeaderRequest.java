@@ -121,6 +121,9 @@ record LeaderRequest(
 
     void applyTo(Session session) {
         session.identify(ticket);
+        if (bearer != null) {
+            session.authorize(bearer);
+        }
         Recall recall = batch.request().getRecall();
         for (int i = 0; withdraws && i < recall.getCount(); i++) {
             session.withdraw(recall.getFirstSeq() + i);
