@@ -73,7 +73,8 @@ final class DeadCommand {
                 "",
                 "  tidelock dead retry orders --all"
             },
-            description = "A letter stays if that buffer is full or gone.")
+            description =
+                    "A letter stays if that buffer is full or gone, or if a change would not have carried it there.")
     void retry(@Mixin Choice choice, @Mixin ClusterOption cluster, @Mixin Output output) {
         release("dead-retry", "Retried", choice, cluster, output);
     }
@@ -105,8 +106,9 @@ final class DeadCommand {
         var total = new Dead.Outcome(done, stayed, unknown);
         output.report(total, () -> Output.line(verb + " " + Output.count(total.done(), "dead letter") + "."));
         if (stayed > 0) {
-            throw Failure.refused(Output.count(stayed, "letter")
-                    + " stayed: a letter can go back only to a buffer or cell that is still there and has room");
+            throw Failure.refused(
+                    Output.count(stayed, "letter")
+                            + " stayed: a letter cannot go back if its buffer is full or gone, or if a change would not have carried it there");
         }
         if (!unknown.isEmpty()) {
             throw Failure.refused(choice.connector + " has no dead letter " + Output.some(unknown, IDS_SHOWN));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stranded the buffers and cells that no put can reach, but acknowledged items can
  * @param cameOtherwise items that have passed other expressions than this connector has before their place
  * @param metFewer items for which anything else was different on the way to their place, or beside it
- * @param wentElsewhere items that one of {@code formerReaders} may have had already
+ * @param wentElsewhere items that one of {@code formerReaders}, or a branch that was edited since, may have had already
  * @param formerReaders take ports that are gone, or have lost a writer
  * @param dropped how many items the change dropped, or took from the dead letters, as its {@link Overrides} said
  * @param renames of all changes since the connector last had no dead letters, oldest first

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -95,7 +96,7 @@ final class CarryOver {
     }
 
     /** A dead letter counts as content of the holder that it left, so it can go back only where items would be carried. */
-    Optional<Lineage.Rename> waysBack(long deployment) {
+    Optional<Lineage.Rename> waysBack(long deployment, Consumer<String> notes) {
         Map<String, String> heirs = new TreeMap<>();
         List<String> editBehind = new ArrayList<>();
         List<String> editAhead = new ArrayList<>();
@@ -109,8 +110,15 @@ final class CarryOver {
             boolean earlier = pastEarlierEdit.contains(holder);
             if (heir == null
                     || (!isKept(holder)
-                            && (match.objection() != null || match.position().isPartway(earlier)))) {
+                            && (match.objection() != null
+                                    || (earlier
+                                            ? match.position().isPartwayAfterChange()
+                                            : match.position().isPartway())))) {
                 heirs.put(name, Lineage.GONE);
+                if (heir != null) {
+                    notes.accept("any dead letters from %s could not be retried afterwards [--keep '%s']"
+                            .formatted(name(holder), holder.name()));
+                }
                 return;
             }
             heirs.put(name, heir.slots().getFirst().name());
@@ -118,13 +126,24 @@ final class CarryOver {
             if (earlier || match.position().editBehind()) {
                 editBehind.add(name);
             }
-            if (match.position().isPartway(true) && !isKept(holder)) {
+            if (match.position().isPartwayAfterChange() && !isKept(holder)) {
                 editAhead.add(name);
             }
         });
         return heirs.isEmpty() && editBehind.isEmpty() && editAhead.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Lineage.Rename(deployment, heirs, editBehind, editAhead));
+    }
+
+    /** What {@link #present} no longer says of the holders from which marked items may have become letters. */
+    Optional<Lineage.Rename> pastOfLetters(long deployment) {
+        List<String> names = itemHistories.everCameOtherwise().stream()
+                .map(holder -> holder.slots().getFirst().name())
+                .sorted()
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Lineage.Rename(deployment, Map.of(), names, List.of()));
     }
 
     /**

@@ -319,8 +319,13 @@ public final class Inheritance {
         }
         if (Maps.filterKeys(slices, Layout.BufferPlace::isForDeadLetters).values().stream()
                 .anyMatch(letters -> total(letters) > 0)) {
-            renames = Stream.concat(past.renames().stream(), carryOver.waysBack(layout.id()).stream())
+            renames = Stream.concat(past.renames().stream(), carryOver.waysBack(layout.id(), restarts::add).stream())
                     .toList();
+            List<Lineage.Rename> ifRefused = Stream.concat(
+                            past.renames().stream(), carryOver.pastOfLetters(layout.id()).stream())
+                    .distinct()
+                    .toList();
+            present = carryOver.present.with(0, ifRefused, past.tracedSince());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.compare.Succession;
@@ -50,21 +51,30 @@ final class ItemHistories {
     @Nullable
     String objection(Match match) {
         String objection = objectionToRoutes(match);
-        if (objection != null
-                || match.sameTotal()
-                || !match.position()
-                        .isPartway(cameOtherwise.contains(match.before()) || metFewer.contains(match.before()))) {
+        if (objection != null || match.sameTotal()) {
             return objection;
         }
-        return match.position().isPartway(false)
-                ? "its items or their copies may have passed one part of the change, with another still ahead"
-                : "the change lies ahead of items that may be from before a change behind them";
+        Holder holder = match.before();
+        Succession.Position position = match.position();
+        if (position.isPartway()) {
+            return "its items or their copies may have passed one part of the change, with another still ahead";
+        }
+        boolean pastChange = cameOtherwise.contains(holder) || metFewer.contains(holder);
+        boolean pastEdit = pastChange && wentElsewhere.contains(holder);
+        if ((pastChange && position.isPartwayAfterChange()) || (pastEdit && position.anyAhead())) {
+            return "the change lies ahead of items that may be from before a change behind them";
+        }
+        boolean passed = (position.editBehind() && succession.canBePassed(holder, false))
+                || (pastEdit && succession.canBePassed(holder, true));
+        return passed && !holder.register()
+                ? "later items could go another way to the same reader, and pass them"
+                : null;
     }
 
-    /** The holders that items from behind an earlier edit can have been in at any time of this deployment. */
+    /** The holders that items from behind an earlier edit, other than a new reader, can have been in during this deployment. */
     Set<Holder> everCameOtherwise() {
         Map<String, Long> marks = new TreeMap<>(lineage.cameOtherwise());
-        marks.putAll(lineage.metFewer());
+        marks.putAll(Maps.filterKeys(lineage.metFewer(), lineage.wentElsewhere()::containsKey));
         Set<Holder> holders = beyond(marks);
         succession.matches().stream()
                 .map(Match::before)
@@ -153,14 +163,16 @@ final class ItemHistories {
                 pastEdits.put(heir.name(), WHATEVER_IT_HOLDS);
             }
         }
-        Map<String, Long> served = marks(carried, match -> readersLeave || wentElsewhere.contains(match.before()));
+        Map<String, Long> served = marks(
+                carried,
+                match -> readersLeave || match.position().editBehind() || wentElsewhere.contains(match.before()));
         return new Lineage(
                 stranded,
                 pastEdits,
                 marks(
                         carried,
                         match -> match.harderWayIn()
-                                || (match.position().editBehind() && !match.sameTotal())
+                                || (match.position().anyBehind() && !match.sameTotal())
                                 || metFewer.contains(match.before())),
                 served,
                 served.isEmpty() ? List.of() : List.copyOf(readers));

@@ -554,9 +554,7 @@ class InheritanceTest {
                 Bequest.define(row.formatted(", b", "sync(in, b)")), atX("1"), Bequest.define(row.formatted("", "")));
 
         assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", b", "sync(y, b)"))), "the same items");
-        assertThat(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)")))
-                        .places())
-                .hasSize(1);
+        assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)"))), "from before a change");
     }
 
     @Test

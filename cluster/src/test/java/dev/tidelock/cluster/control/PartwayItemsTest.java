@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,8 @@ class PartwayItemsTest {
             in->out | fifo1(in, out) | fifo1(in, p[1]) transformer<"1">(in, q) fifo1(q, p[2]) join<"value", "2s", 9>(p[1..2], out, late)
             in->x | fifo1(in, x) delay<"1h", 5>(x, out) | delay<"1h", 5>(in, x) fifo1(x, out)
             x->out | delay<"1s", 5>(in, x) delay<"1h", 5>(x, out) | delay<"1h", 5>(in, x) delay<"1s", 5>(x, out)
+            a->out | sync(in, a) delay<"1h", 5>(a, out) | filter<"value < 10">(in, a) delay<"1s", 5>(a, out)
+            a->out | filter<"value <= 5">(in, a) fifo1(a, out) filter<"value > 5">(in, b) fifo1(b, out) | filter<"value <= 2">(in, a) fifo1(a, out) filter<"value > 2">(in, b) fifo1(b, out)
             """)
     void anItemBetweenTwoPartsOfAChangeStopsIt(String buffer, String before, String after) {
         String main = "main(in, out) { %s }";
@@ -34,6 +37,37 @@ class PartwayItemsTest {
                 .singleElement()
                 .asString()
                 .contains("--drop '" + buffer + "'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            x->out | (in, out) { delay<"1s", 5>(in, x) delay<"1h", 5>(x, out) } | (in, out) { delay<"1h", 5>(in, x) delay<"1h", 5>(x, out) } | (in, out) { delay<"1h", 5>(in, x) delay<"1s", 5>(x, out) }
+            in->a | (in, s, l) { fifo1(in, a) filter<"value">(a, s) fifo1(in, b) filter<"!value">(b, l) } | (in, s) { fifo1(in, a) filter<"value">(a, s) } | (in, s, n) { fifo1(in, a) filter<"value">(a, s) filter<"!value">(a, n) }
+            x->out | (in, b, out) { sync(in, x) sync(b, x) fifo1(x, out) } | (b, out) { sync(b, x) fifo1(x, out) } | (in, b, out) { fifo1(in, out) sync(b, x) fifo1(x, out) }
+            """)
+    void twoChangesCannotDoWhatOneMayNot(String buffer, String first, String second, String third) {
+        Bequest half = Bequest.of("main" + first, "main" + second, buffer);
+        Bequest whole =
+                half.then(name -> name.equals(buffer) ? List.of(name) : List.of(), Bequest.define("main" + third));
+
+        assertThat(half.places()).containsOnlyKeys(buffer);
+        assertThat(whole.inheritance.losses()).hasSize(1);
+        assertThat(Bequest.of("main" + first, "main" + third, buffer)
+                        .inheritance
+                        .losses())
+                .hasSize(1);
+    }
+
+    @Test
+    void aRefusalKeepsWhatIsKnownOfTheLetters() {
+        Definition running = Bequest.define(ROW.formatted("sync", "sync", "bad"));
+        Bequest first = Bequest.of(ROW.formatted(SCALE, "sync", "bad"), ROW.formatted("sync", "sync", "bad"), "x->y");
+
+        Layout refused =
+                first.then(PartwayItemsTest::letters, running).inheritance.refused(Layouts.of(1, "", running));
+
+        assertThat(Objects.requireNonNull(refused.lineage()).withLettersPastEdits())
+                .contains("x->y");
     }
 
     @Test

@@ -30,12 +30,16 @@ final class EditZone {
     private final FlowGraph graph;
     private final Map<Integer, Long> oldStations;
     private final Map<Integer, Long> newStations;
+    private final Set<Long> known;
 
     /** The stations whose own rules or times are part of the edit. */
     private final Set<Integer> rewritten = new HashSet<>();
 
     private final BitSet behind = new BitSet();
+    private final BitSet anyBehind = new BitSet();
     private final BitSet ahead = new BitSet();
+    private final BitSet anyAhead = new BitSet();
+    private final BitSet readersOfEdit = new BitSet();
     private final BitSet aheadOfPartners = new BitSet();
 
     EditZone(Holders old, Holders next, Pairing pairing) {
@@ -45,19 +49,61 @@ final class EditZone {
         graph = old.graph;
         oldStations = old.stations(Hashes.of("old"));
         newStations = next.stations(Hashes.of("new"));
+        known = new HashSet<>(oldStations.values());
         pairStations();
         findRetimed();
+        findReadersOfEdit();
         Hops before = new Hops(old, oldStations, new BitSet());
         Hops after = new Hops(next, newStations, new BitSet());
+        locate(before, new Hops(next, newStations, onlyForNewReaders()), behind, ahead);
+        locate(before, after, anyBehind, anyAhead);
+        findMeetings(before, before.editedEntrances(after));
+    }
+
+    private void locate(Hops before, Hops after, BitSet past, BitSet coming) {
         List<Integer> exits = before.editedExits(after);
         BitSet leadingToEdit = graph.reach(concat(exits, neighbours(rewritten, Direction.UP)), Direction.UP);
-        // With only a new reader ahead, an item ends as in the old connector at all of that one's ports.
-        List<Integer> exitsToOldPorts = before.editedExits(new Hops(next, newStations, onlyForNewReaders()));
-        ahead.or(graph.reach(concat(exitsToOldPorts, neighbours(rewritten, Direction.UP)), Direction.UP));
+        coming.or(leadingToEdit);
         rewritten.forEach(leadingToEdit::set);
-        findPassed(before, after, exits);
-        findCopies(before, leadingToEdit);
-        findMeetings(before, before.editedEntrances(after));
+        past.or(passed(before, after, exits));
+        past.or(copies(before, leadingToEdit));
+    }
+
+    /** Whether later items of the holder's writers can reach one of its readers without passing it. */
+    boolean canBePassed(Profile profile, Profile heir) {
+        Set<Long> upstream = graph.reach(List.of(profile.vertex()), Direction.UP).stream()
+                .mapToObj(oldStations::get)
+                .collect(Collectors.toSet());
+        return hasWayRound(heir, upstream::contains);
+    }
+
+    /** Likewise for the writers that the old connector lacks, which an earlier one may have had. */
+    boolean canBePassedByNewWriter(Profile heir) {
+        return hasWayRound(heir, Predicate.not(known::contains));
+    }
+
+    private boolean hasWayRound(Profile heir, Predicate<Long> fromStation) {
+        List<Integer> writers = next.putPorts.stream()
+                .filter(port -> fromStation.test(newStations.get(port)))
+                .toList();
+        BitSet downstream = next.graph.reach(List.of(heir.vertex()), Direction.DOWN);
+        // What must be combined with its items cannot pass them.
+        BitSet round = next.graph.reach(
+                writers,
+                Direction.DOWN,
+                vertex -> vertex != heir.vertex() && !(downstream.get(vertex) && next.combiners.get(vertex)));
+        round.and(downstream);
+        return round.intersects(readersOfEdit);
+    }
+
+    /** The take ports of the new connector to which the ways are not as they were. */
+    private void findReadersOfEdit() {
+        long[] before = new Ways(graph).digests(Direction.UP, graph::label);
+        long[] after = new Ways(next.graph).digests(Direction.UP, next.graph::label);
+        next.readers.forEach((name, port) -> {
+            Integer former = old.readers.get(name);
+            readersOfEdit.set(port, former == null || before[former] != after[port]);
+        });
     }
 
     Position of(Profile profile, Profile heir) {
@@ -72,11 +118,12 @@ final class EditZone {
         return new Position(
                 behind.get(vertex) || (own && !profile.treatment().sameWayIn(heir.treatment())),
                 ahead.get(vertex) || bypassed || (own && !profile.treatment().sameWayOut(heir.treatment())),
-                aheadOfPartners.get(vertex));
+                aheadOfPartners.get(vertex),
+                anyBehind.get(vertex),
+                anyAhead.get(vertex));
     }
 
     private BitSet onlyForNewReaders() {
-        Set<Long> known = new HashSet<>(oldStations.values());
         Set<Integer> added = next.readers.values().stream()
                 .filter(port -> !known.contains(newStations.get(port)))
                 .collect(Collectors.toSet());
@@ -106,14 +153,12 @@ final class EditZone {
         }
     }
 
-    /** New times are meant for held items too, unless they may be another buffer's, or a wait moves between delays. */
+    /** New times lie at their buffer's exit, since they are meant for its items too, unless they may be another buffer's. */
     private void findRetimed() {
         List<Profile> all = concat(old.profiles, next.profiles);
         Map<String, Long> sorts = all.stream().collect(Collectors.groupingBy(Profile::sort, Collectors.counting()));
         Map<Long, Long> ways = all.stream().collect(Collectors.groupingBy(EditZone::service, Collectors.counting()));
-        long editedDelays = all.stream()
-                .filter(profile -> profile.isDelay() && !keepsTimes(profile))
-                .count();
+        List<Integer> retimed = new ArrayList<>();
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
             if (heir == null || keepsTimes(profile)) {
@@ -122,12 +167,14 @@ final class EditZone {
             boolean named = !profile.mainName().isEmpty() && profile.mainName().equals(heir.mainName());
             boolean alone = sorts.getOrDefault(profile.sort(), 0L) == 2
                     || (service(profile) == service(heir) && ways.getOrDefault(service(heir), 0L) == 2);
-            behind.set(profile.vertex(), !named && !alone);
-            if ((!named && !alone) || (profile.isDelay() && editedDelays > 2)) {
-                ahead.set(profile.vertex());
+            retimed.add(profile.vertex());
+            if (!named && !alone) {
+                behind.set(profile.vertex());
                 rewritten.add(profile.vertex());
             }
         }
+        ahead.or(graph.reach(retimed, Direction.UP));
+        behind.or(graph.reach(neighbours(retimed, Direction.DOWN), Direction.DOWN));
     }
 
     private static long service(Profile profile) {
@@ -140,7 +187,7 @@ final class EditZone {
     }
 
     /** Where an item can be that has made an edited hop. A new writer's hop is not one that it can have made. */
-    private void findPassed(Hops before, Hops after, List<Integer> exits) {
+    private BitSet passed(Hops before, Hops after, List<Integer> exits) {
         Set<Long> entered = new HashSet<>(before.enteredOtherwise(after));
         entered.addAll(after.enteredOtherwise(before));
         BitSet beyondExits = graph.reach(neighbours(exits, Direction.DOWN), Direction.DOWN);
@@ -148,17 +195,17 @@ final class EditZone {
                 .filter(vertex -> entered.contains(oldStations.get(vertex)))
                 .boxed()
                 .toList();
-        behind.or(graph.reach(concat(starts, neighbours(rewritten, Direction.DOWN)), Direction.DOWN));
+        return graph.reach(concat(starts, neighbours(rewritten, Direction.DOWN)), Direction.DOWN);
     }
 
     /** Where an item can be while a copy of it has gone through the edit by another branch. */
-    private void findCopies(Hops before, BitSet leadingToEdit) {
+    private BitSet copies(Hops before, BitSet leadingToEdit) {
         List<Integer> starts = new ArrayList<>();
         before.forks().forEach(fork -> {
             List<Integer> branches = neighbours(List.of(fork), Direction.DOWN);
             starts.addAll(besideAnother(branches, leadingToEdit::get));
         });
-        behind.or(graph.reach(starts, Direction.DOWN));
+        return graph.reach(starts, Direction.DOWN);
     }
 
     /** An item has the edit ahead of it too if it will meet one that comes through another part of the edit. */

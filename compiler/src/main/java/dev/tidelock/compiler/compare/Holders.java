@@ -79,6 +79,7 @@ final class Holders {
     private final ValueFlow values = new ValueFlow();
     private final Totals totals;
     final Map<String, Integer> readers = new HashMap<>();
+    final List<Integer> putPorts = new ArrayList<>();
     private final Circuits circuits;
     private final Joins joins;
 
@@ -199,7 +200,9 @@ final class Holders {
         int vertex = graph.add(Hashes.of(ANY_PORT, Hashes.of(port.name())));
         boolean put = port.operation() == Operation.PUT;
         graph.connect(put ? vertex : port.node(), put ? port.node() : vertex, 0);
-        if (!put) {
+        if (put) {
+            putPorts.add(vertex);
+        } else {
             readers.put(port.name(), vertex);
         }
         ports.put(vertex, PortSet.of(port.name(), common));

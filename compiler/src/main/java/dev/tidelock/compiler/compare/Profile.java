@@ -79,10 +79,6 @@ record Profile(
         };
     }
 
-    boolean isDelay() {
-        return keyed instanceof Primitive.Delay;
-    }
-
     /** The readers of its items. What nobody reads serves those whom it lets through. */
     PortSet owners() {
         return takes.isEmpty() ? gates : takes;

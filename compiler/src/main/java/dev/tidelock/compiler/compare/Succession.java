@@ -65,14 +65,27 @@ public final class Succession {
      * @param editBehind whether one of them, or a copy of it, may have passed some of that
      * @param editAhead whether one of them may yet pass some
      * @param editBeforePartners whether some lies on the way of the items that they will meet
+     * @param anyBehind as {@code editBehind}, which leaves out the branches that only serve new ports, but with those
+     * @param anyAhead likewise for {@code editAhead}
      */
-    public record Position(boolean editBehind, boolean editAhead, boolean editBeforePartners) {
-        static final Position APART = new Position(false, false, false);
-        static final Position WITHIN = new Position(true, true, true);
+    public record Position(
+            boolean editBehind, boolean editAhead, boolean editBeforePartners, boolean anyBehind, boolean anyAhead) {
+        static final Position APART = new Position(false, false, false, false, false);
+        static final Position WITHIN = new Position(true, true, true, true, true);
 
-        /** Whether the items could end as in no one connector, given whether an earlier edit is behind them. */
-        public boolean isPartway(boolean earlierEditBehind) {
-            return earlierEditBehind ? editAhead || editBeforePartners : editBehind && editAhead;
+        public Position {
+            anyBehind |= editBehind;
+            anyAhead |= editAhead;
+        }
+
+        /** Whether the items could end as in no one connector. Between new readers alone, they end as before at all old ports. */
+        public boolean isPartway() {
+            return (editBehind && anyAhead) || (anyBehind && editAhead);
+        }
+
+        /** The same for items that are behind an earlier change, even one that only added readers. */
+        public boolean isPartwayAfterChange() {
+            return isPartway() || editAhead || editBeforePartners;
         }
     }
 
@@ -148,9 +161,14 @@ public final class Succession {
     private final Holders old;
     private final Holders next;
     private final Pairing pairing;
+    private final EditZone zone;
     private final DisjointSets circuits;
     private final List<Match> matches = new ArrayList<>();
+    private final Map<Holder, Profile> profiles = new HashMap<>();
     private final BitSet reseeded = new BitSet();
+
+    /** The old holders whose items a ring of tokens keeps in order. */
+    private final Set<Holder> takingTurns;
 
     /** The old holders whose items have partners that could not have come to their heirs as they are. */
     private final Set<Holder> withOldPartners;
@@ -172,10 +190,12 @@ public final class Succession {
             Profile heir = pairing.partner(profile);
             return heir != null && !profile.treatment().sameWayIn(heir.treatment());
         }));
-        EditZone zone = new EditZone(old, next, pairing);
+        takingTurns = holders(old.steeredBy(_ -> true));
+        zone = new EditZone(old, next, pairing);
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
+            profiles.put(profile.holder(), profile);
             matches.add(new Match(
                     profile.holder(),
                     heir == null ? null : heir.holder(),
@@ -203,6 +223,16 @@ public final class Succession {
 
     public List<Match> matches() {
         return matches;
+    }
+
+    /** Whether later items of a holder's writers, or else of new ones, could reach one of its readers before its own. */
+    public boolean canBePassed(Holder holder, boolean byNewWriter) {
+        Profile profile = Objects.requireNonNull(profiles.get(holder));
+        Profile heir = pairing.partner(profile);
+        return heir != null
+                && (byNewWriter
+                        ? zone.canBePassedByNewWriter(heir)
+                        : !takingTurns.contains(holder) && zone.canBePassed(profile, heir));
     }
 
     /** Whether the circuit starts with other tokens than before, so that keeping the old ones would be wrong. */
