@@ -41,3 +41,17 @@ class Reopening(Case):
         self.assertEqual(taken, [as_json(word) for word in ("first", "middle", "new")])
         self.assertEqual({seq for seqs in server.asked for seq in seqs}, set(range(1, _KEPT + 2)))
         self.assertLess(len(server.asked), 20)
+
+    @for_each_client
+    def test_refusals_behind_an_unacknowledged_item_fill_no_window(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        writer, reader = driver.writer(source), driver.reader(sink, client="customs", window=4)
+        writer.put("first")
+        reader.call("take")
+        reader.call("takes", count=3)
+        reader.call("close")
+        driver.call("outcomes")
+        writer.put("second")
+        reader = driver.reader(sink, client="customs", window=4)
+        taken = [reader.call("take", timeoutMs=20_000)["value"] for _ in range(2)]
+        self.assertEqual(taken, [as_json("first"), as_json("second")])

@@ -1,12 +1,8 @@
 import type { Listener } from "./answers.js";
 import { TidelockError } from "./errors.js";
-import { MAX_WINDOW } from "./options.js";
 import { Queue } from "./queue.js";
 import type { Unknown } from "./values.js";
-import { CANCELLED, type Call, type Operation, type Window, type Word } from "./window.js";
-
-/** How far the cluster lets a seq run ahead of done. */
-const KEPT_OUTCOMES = 2 * MAX_WINDOW;
+import { CANCELLED, type Call, KEPT_OUTCOMES, type Operation, type Window, type Word } from "./window.js";
 
 /**
  * Admits a writer's puts, and tells their callers how they ended. The outcome of a put that ended as unknown is held,

@@ -1,9 +1,12 @@
 import type { TidelockError } from "./errors.js";
+import { MAX_WINDOW } from "./options.js";
 import type { Outcome, Payload, Refused } from "./values.js";
 import type { Request } from "./wire.js";
 
 /** How long after its timeout an operation waits for the cluster's own verdict. */
 export const GRACE_MS = 1_000;
+/** How far the cluster lets a seq run ahead of done. */
+export const KEPT_OUTCOMES = 2 * MAX_WINDOW;
 
 /** With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB. */
 const MESSAGE_BYTES = 1 << 20;
@@ -81,8 +84,10 @@ export class Window {
     this.first = this.next = this.#sendFrom = seq;
   }
 
+  /** Released operations behind an unreleased one count only towards the cluster's limit. */
   room(): number {
-    return this.#putBytes >= MAX_PUT_BYTES ? 0 : Math.max(0, this.limit - (this.next - this.first));
+    if (this.#putBytes >= MAX_PUT_BYTES) return 0;
+    return Math.max(0, Math.min(this.limit - this.operations.size, KEPT_OUTCOMES - (this.next - this.first)));
   }
 
   /** Whether a cancel would cut an operation's wait short. */

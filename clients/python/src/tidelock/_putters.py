@@ -7,12 +7,8 @@ import sys
 from collections import OrderedDict, deque
 
 from tidelock._errors import Code, TidelockError
-from tidelock._options import MAX_WINDOW
 from tidelock._values import Payload, Unknown
-from tidelock._window import CANCELLED, NEVER, Call, News, Operation, Promise, Window, Word
-
-# How far the cluster lets a seq run ahead of done.
-_KEPT_OUTCOMES = 2 * MAX_WINDOW
+from tidelock._window import CANCELLED, KEPT_OUTCOMES, NEVER, Call, News, Operation, Promise, Window, Word
 
 
 class Putters:
@@ -33,12 +29,12 @@ class Putters:
 
     def sure_room(self, bytes_each: int) -> int:
         """How many more puts of up to that size are sure to fit."""
-        within_kept = _KEPT_OUTCOMES - (self._window.next - 1 - self.heard_through())
+        within_kept = KEPT_OUTCOMES - (self._window.next - 1 - self.heard_through())
         return 0 if self.backlog else min(within_kept, self._window.room_for(bytes_each))
 
     def add(self, value: Payload, call: Call) -> None:
         """The window must have room. The cluster would never accept a put too far above a held outcome."""
-        while self._held and self._window.next - self.heard_through() > _KEPT_OUTCOMES:
+        while self._held and self._window.next - self.heard_through() > KEPT_OUTCOMES:
             seq, oldest = next(iter(self._held.items()))
             if oldest.told_unknown and not oldest.abandoned:
                 advice = f"put {seq} on {self._port} ended as unknown; repeat it first"
@@ -119,5 +115,5 @@ class Putters:
 
     def _keep_for_repeat(self, put: Call) -> None:
         self._set_aside[put.seq] = put
-        if len(self._set_aside) > 2 * _KEPT_OUTCOMES:
+        if len(self._set_aside) > 2 * KEPT_OUTCOMES:
             self._set_aside.popitem(last=False)

@@ -9,11 +9,14 @@ from typing import Any, Protocol
 
 from tidelock import _ports_pb2 as wire
 from tidelock._errors import TidelockError
+from tidelock._options import MAX_WINDOW
 from tidelock._values import Outcome, Payload, Refused
 
 NEVER = math.inf
 # How long after its timeout an operation waits for the cluster's own verdict.
 GRACE_SECONDS = 1.0
+# How far the cluster lets a seq run ahead of done.
+KEPT_OUTCOMES = 2 * MAX_WINDOW
 
 # With one more value of the largest size, a message stays under gRPC's usual limit of 4 MiB.
 _MESSAGE_BYTES = 1 << 20
@@ -104,7 +107,10 @@ class Window:
         return any(each.word is None and each.deadline > now for each in self.operations.values())
 
     def room(self) -> int:
-        return 0 if self._put_bytes >= _MAX_PUT_BYTES else self._limit - (self.next - self.first)
+        """Released operations behind an unreleased one count only towards the cluster's limit."""
+        if self._put_bytes >= _MAX_PUT_BYTES:
+            return 0
+        return min(self._limit - len(self.operations), KEPT_OUTCOMES - (self.next - self.first))
 
     def room_for(self, bytes_each: int) -> int:
         return min(self.room(), (_MAX_PUT_BYTES - self._put_bytes) // bytes_each)

@@ -21,7 +21,7 @@ public final class PortWriter extends PortSession {
     /** Puts that ended as unknown, or whose callers stopped waiting. */
     private final Cache<Long, Put> unheard = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumSize(2L * Putters.KEPT_OUTCOMES)
+            .maximumSize(2L * SessionOptions.KEPT_OUTCOMES)
             .build();
 
     PortWriter(Session session) {

@@ -9,9 +9,6 @@ import java.util.TreeMap;
  * Guarded by the session's lock.
  */
 final class Putters implements Answers.Listener {
-    /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
-    static final int KEPT_OUTCOMES = 2 * SessionOptions.MAX_WINDOW;
-
     private final News news;
     /** Blocking and future puts whose last word has not reached a caller. A callback hears it before done is sent. */
     private final NavigableMap<Long, Call> unheard = new TreeMap<>();
@@ -38,7 +35,7 @@ final class Putters implements Answers.Listener {
 
     /** The cluster would never accept {@code seq} above so old an outcome. One whose caller gave up is let go. */
     void makeRoomFor(long seq, String port) {
-        while (seq - heardThrough() > KEPT_OUTCOMES) {
+        while (seq - heardThrough() > SessionOptions.KEPT_OUTCOMES) {
             if (unheard.firstEntry().getValue().toldUnknown) {
                 throw new TidelockException(
                         Code.TOO_MANY,

@@ -22,6 +22,9 @@ public record SessionOptions(
         boolean expires) {
     public static final int MAX_WINDOW = 32_768;
 
+    /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
+    public static final int KEPT_OUTCOMES = 2 * MAX_WINDOW;
+
     private static final String EPHEMERAL_PREFIX = "tmp-ephemeral-";
 
     public SessionOptions {

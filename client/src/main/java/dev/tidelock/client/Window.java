@@ -81,6 +81,7 @@ final class Window {
 
     private int unsent;
     private int unsettled;
+    private int unreleased;
     private long putBytes;
 
     Window(int limit) {
@@ -119,8 +120,9 @@ final class Window {
         return false;
     }
 
+    /** Released operations behind an unreleased one count only towards the cluster's limit. */
     int room() {
-        return putBytes >= MAX_PUT_BYTES ? 0 : limit - (int) (next - first);
+        return putBytes >= MAX_PUT_BYTES ? 0 : Math.min(limit - unreleased, SessionOptions.KEPT_OUTCOMES - (int) (next - first));
     }
 
     /** Whether puts are piling up while they wait for the flight to have room. */
@@ -163,6 +165,7 @@ final class Window {
         slot.released = false;
         unsent++;
         unsettled++;
+        unreleased++;
         putBytes += value == null ? 0 : value.bytes().size();
     }
 
@@ -184,6 +187,7 @@ final class Window {
     }
 
     void release(Slot slot) {
+        unreleased -= slot.released ? 0 : 1;
         slot.released = true;
         while (first < next && slot(first).released) {
             first++;
@@ -193,6 +197,7 @@ final class Window {
     /** Frees the newest {@code seq}, which the cluster did not use up. Its slot must be settled. */
     void retractNewest() {
         next--;
+        unreleased--;
         sendFrom = Math.min(sendFrom, next);
     }
 

@@ -1,5 +1,7 @@
 package dev.tidelock.cli.command;
 
+import static dev.tidelock.client.SessionOptions.KEPT_OUTCOMES;
+
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -18,9 +20,6 @@ import java.util.List;
  * done} as late as the cluster allows. Before it does, it notes a digest of the lines up to there in a local file.
  */
 final class NumberedInput {
-    /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
-    private static final int KEPT_OUTCOMES = 65_536;
-
     private static final int LINES_A_MARK = KEPT_OUTCOMES / 4;
 
     /** The digest covers the stream's values up to and including that of {@code seq}. */

@@ -133,12 +133,12 @@ final class TakeStream {
     }
 
     /**
-     * Kept refusals may fill the reader's window behind an item. A further take would then wait for room, which only
+     * Kept refusals may reach the limit past {@code done} behind an item. A further take would then wait for room, which only
      * this thread can make, by writing that item.
      */
     private long takesAhead() {
         long keptLeft = reader.nextSeqAtOpen() - 1 - releasedSeq;
-        boolean mayFill = !keptOnly && keptLeft + TAKES_AHEAD_MAX > SessionOptions.MAX_WINDOW;
+        boolean mayFill = !keptOnly && keptLeft + TAKES_AHEAD_MAX > SessionOptions.KEPT_OUTCOMES;
         return mayFill ? 1 : Math.min(TAKES_AHEAD_MAX, written + 1);
     }
 
