@@ -20,7 +20,7 @@ from typing import Any
 
 from driver import CLIENTS, PATIENCE_SECONDS, Driver, Json
 
-_LAUNCHER = str(CLIENTS.parent / "bin/tidelock")
+LAUNCHER = str(CLIENTS.parent / "bin/tidelock")
 _HERE = CLIENTS / "conformance"
 
 
@@ -94,7 +94,7 @@ class Cluster:
         return f"127.0.0.1:{self.ports[server]}"
 
     def run(self, *arguments: str) -> str:
-        command = [_LAUNCHER, *arguments]
+        command = [LAUNCHER, *arguments]
         ended = subprocess.run(command, cwd=self.folder, env=self.environment, capture_output=True, text=True)
         if ended.returncode != 0:
             raise ChildProcessError(f"tidelock {' '.join(arguments)}: {ended.stderr}")
@@ -179,7 +179,7 @@ class Cluster:
 
     def _start(self, server: str) -> None:
         seeds = ",".join(f"{self._host}:{port + 2}" for port in self.ports.values())
-        command = [_LAUNCHER, "server", f"--id={server}", f"--site={server}", f"--data={server}"]
+        command = [LAUNCHER, "server", f"--id={server}", f"--site={server}", f"--data={server}"]
         command += [f"--listen={self.address(server)}", f"--seeds={seeds}"]
         command += [f"--advertise={self._host}", f"--peer={self._host}:{self.ports[server] + 2}"]
         if self.environment["TIDELOCK_CA"]:

@@ -4,4 +4,4 @@
 - **Cause.** Both print alike, and `collect` then said `done`.
 - **Fix.** Plain `collect` stops at an opaque item and keeps it. `--json` adds `valueBase64`.
 - **Cost.** `put` cannot put bytes, so they go back over HTTP or a library. Plain `take` prints them as before.
-- **Test.** `faults/clients/collected_bytes_become_json.py`.
+- **Tests.** `faults/clients/collected_bytes_become_json.py`, and `test_collect_gives_opaque_bytes_only_as_such`.

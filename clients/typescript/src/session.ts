@@ -158,7 +158,7 @@ export class Session implements Listener {
       this.#closedUnopened = this.atOpen === undefined;
       this.#putters.endBacklog(Infinity, () => this.#closed());
       this.#done.sendAgain();
-      if (this.#puts && !this.settings.forgetOnClose && this.window.hasTimeLeft(performance.now())) {
+      if (this.#puts && !this.settings.forgetOnClose && this.window.hasUncancelled()) {
         // A refusal would use up a number, and the name's next run would pass over its record.
         this.#doneAtStop = this.#released();
         this.#flushSoon();

@@ -90,9 +90,8 @@ export class Window {
     return Math.max(0, Math.min(this.limit - this.operations.size, KEPT_OUTCOMES - (this.next - this.first)));
   }
 
-  /** Whether a cancel would cut an operation's wait short. */
-  hasTimeLeft(nowMs: number): boolean {
-    return [...this.operations.values()].some((each) => each.word === undefined && each.deadlineMs > nowMs);
+  hasUncancelled(): boolean {
+    return [...this.operations.values()].some((each) => each.word === undefined && !each.cancelled);
   }
 
   firstUnreported(): Operation | undefined {

@@ -221,7 +221,7 @@ class Session:
                 self._closed_unopened = not self.opened.is_set()
                 self.putters.refuse_backlog(NEVER, self._closed())
                 self._done.send_again()
-                if self._puts and not self.options.forget_on_close and self.window.has_time_left(time.monotonic()):
+                if self._puts and not self.options.forget_on_close and self.window.has_uncancelled():
                     # A refusal would use up a number, and the name's next run would pass over its record.
                     self._done_at_stop = self._released()
                     self.flush()

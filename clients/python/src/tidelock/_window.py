@@ -102,9 +102,8 @@ class Window:
     def start_at(self, seq: int) -> None:
         self.first = self.next = self._send_from = seq
 
-    def has_time_left(self, now: float) -> bool:
-        """Whether a cancel would cut an operation's wait short."""
-        return any(each.word is None and each.deadline > now for each in self.operations.values())
+    def has_uncancelled(self) -> bool:
+        return any(each.word is None and not each.cancelled for each in self.operations.values())
 
     def room(self) -> int:
         """Released operations behind an unreleased one count only towards the cluster's limit."""

@@ -266,7 +266,7 @@ final class Session implements Link.Listener {
             closingSinceTick = ticker.ticks();
             calledOff |= firstSeq == 0;
             done.sendAgain();
-            if (puts && !options.forgetOnClose() && window.hasTimeLeft(System.nanoTime())) {
+            if (puts && !options.forgetOnClose() && window.hasUncancelled()) {
                 // A refusal would use up a number, and the name's next run would pass over its record.
                 doneAtStop = released();
                 wakeCallers();

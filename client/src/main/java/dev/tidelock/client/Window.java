@@ -110,10 +110,9 @@ final class Window {
         return unsettled;
     }
 
-    /** Whether a cancel would cut an operation's wait short. */
-    boolean hasTimeLeft(long nowNanos) {
+    boolean hasUncancelled() {
         for (long seq = first; seq < next; seq++) {
-            if (!slot(seq).settled && slot(seq).overdueNanos(nowNanos) < 0) {
+            if (!slot(seq).settled && !slot(seq).cancelled) {
                 return true;
             }
         }

@@ -79,6 +79,7 @@ final class Events implements Callback, AutoCloseable {
     private volatile @Nullable Throwable closeFailure;
     private CompletableFuture<Boolean> doneSaved = CompletableFuture.completedFuture(false);
     private boolean explained;
+    private boolean cancels = true;
 
     /** Operations that are well past their timeouts, and unanswered. */
     private final Set<Long> late = ConcurrentHashMap.newKeySet();
@@ -102,6 +103,11 @@ final class Events implements Callback, AutoCloseable {
             hurry.run();
             var _ = isHandledWithin(SIGNAL_PATIENCE);
         }));
+    }
+
+    /** What waits at the end is then unknown, and is not refused. */
+    synchronized void neverCancel() {
+        cancels = false;
     }
 
     boolean isHandledWithin(Duration patience) {
@@ -131,7 +137,9 @@ final class Events implements Callback, AutoCloseable {
         if (!ending) {
             ending = true;
             endingSinceNanos = System.nanoTime();
-            session.cancel();
+            if (cancels) {
+ session.cancel();
+}
             if (session instanceof PortReader) {
                 queue.add(Optional.empty());
             } else {

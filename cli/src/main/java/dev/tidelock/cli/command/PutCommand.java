@@ -54,6 +54,8 @@ final class PutCommand implements Callable<Integer> {
                 // Cancelling would refuse a numbered stream's waiting lines for good, even if it is run again.
                 if (value != null || options.seq == null) {
                     events.endOnSignal(() -> {});
+                } else {
+                    events.neverCancel();
                 }
                 return value == null
                         ? new PutStream(writer, events, options, fromLine).run()

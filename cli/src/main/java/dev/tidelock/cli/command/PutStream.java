@@ -60,7 +60,11 @@ final class PutStream {
                                 + " skipped because an earlier run completed them or reported them refused"
                         : "")
                 + (inputEnded ? "." : ". Nothing after line " + linesSent + " was sent."));
+        RuntimeException first = error;
         if (firstUnknown != null) {
+            if (first != null) {
+                Output.note("  " + first.getMessage());
+            }
             Output.note(
                     "  From line %d on, outcomes are unknown: %s.".formatted(unknownFromLine, firstUnknown.reason()));
             Output.note(
@@ -69,7 +73,6 @@ final class PutStream {
                             : "  Repeating it with the same input is safe: " + repeat(firstUnknown));
             return Failure.UNKNOWN;
         }
-        RuntimeException first = error;
         if (first != null) {
             throw first;
         }

@@ -1,0 +1,62 @@
+"""A writer or a command that ends early uses up no number, and does not claim to have finished."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+
+import grpc
+from cluster import LAUNCHER
+from driver import PATIENCE_SECONDS, Driver
+from suite import Case, for_each_client
+from tidelock import _ports_pb2 as wire
+
+
+class Stalled:
+    """Settles nothing until it is asked to cancel. A take then turns out to have won the race."""
+
+    def __init__(self, puts: bool) -> None:
+        self.cancelled = False
+        self._opened = wire.Opened(is_put_port=puts, next_seq=1)
+
+    def session(self, requests: Iterator[wire.Request], _: grpc.ServicerContext) -> Iterator[wire.Response]:
+        for request in requests:
+            self.cancelled |= request.cancel or any(run.cancelled for run in request.puts)
+            won = request.cancel and not self._opened.is_put_port
+            yield wire.Response(
+                opened=self._opened if request.HasField("open") else None,
+                completed=[wire.Completed(first_seq=1, steps=[1], values=[b"7"])] if won else [],
+                done_saved=request.done,
+            )
+
+
+class Endings(Case):
+    @for_each_client
+    def test_closing_a_named_writer_cancels_no_overdue_put(self, driver: Driver) -> None:
+        self.connect_to_stand_in(driver, (server := Stalled(puts=True)).session)
+        writer = driver.writer("a/in", client="import")
+        self.assertEqual(writer.put(1, timeoutMs=0)["outcome"], "unknown")
+        writer.call("close")
+        self.assertFalse(server.cancelled)
+
+    def test_a_numbered_import_that_gives_up_cancels_no_line(self) -> None:
+        ended = self._command(server := Stalled(puts=True), "put", "a/in", "--seq=1")
+        self.assertEqual((ended.returncode, server.cancelled), (3, False), ended.stderr)
+
+    def test_a_take_that_gives_up_does_not_claim_that_nothing_is_left(self) -> None:
+        ended = self._command(Stalled(puts=False), "take", "a/out", "--follow")
+        self.assertEqual((ended.returncode, ended.stdout), (1, "7\n"), ended.stderr)
+
+    def test_collect_gives_opaque_bytes_only_as_such(self) -> None:
+        source, sink = self.cluster.new_queue()
+        self.cluster.call("put", port=source, client="w", seq=1, valueBase64="AAEC/w==")
+        self.cluster.call("take", port=sink, client="gone", seq=1)
+        with self.assertRaisesRegex(ChildProcessError, "--json"):
+            self.cluster.run("collect", sink, "--client=gone")
+        collected = json.loads(self.cluster.run("collect", sink, "--client=gone", "--json"))
+        self.assertEqual(collected["valueBase64"], "AAEC/w==")
+
+    def _command(self, server: Stalled, *words: str) -> subprocess.CompletedProcess[str]:
+        address = f"127.0.0.1:{self.start_stand_in(server.session)}"
+        given = {**self.cluster.environment, "TIDELOCK_CLUSTER": address, "TIDELOCK_CA": "", "TIDELOCK_TOKEN": ""}
+        command = [LAUNCHER, *words, "--client=batch", "--timeout=100ms"]
+        return subprocess.run(command, env=given, input="1\n", capture_output=True, text=True, timeout=PATIENCE_SECONDS)
