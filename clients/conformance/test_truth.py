@@ -40,6 +40,19 @@ class Truth(Case):
                 writer.call("save")
                 self.assertEqual(writer.call("kept"), [])
 
+    def test_no_put_gets_the_seq_of_an_unknown_one_that_was_rejected(self) -> None:
+        writers = [driver.writer(self.cluster.new_queue()[0]) for driver in self.drivers]
+        with self.cluster.paused(*self.cluster.ports):
+            for writer in writers:
+                writer.send("put", value={"json": "{oops"}, timeoutMs=100)
+            self.assertEqual({driver.receive()["outcome"] for driver in self.drivers}, {"unknown"})
+        for writer in writers:
+            with self.subTest(writer.driver.language):
+                with self.rejects("BAD_REQUEST: the value"):
+                    writer.call("repeat", seq=1)
+                with self.rejects("BAD_REQUEST: no operation after seq 1"):
+                    writer.put("other")
+
     def test_takes_after_unknown_ones_keep_their_order_and_can_be_cancelled(self) -> None:
         lanes = []
         for driver in self.drivers:

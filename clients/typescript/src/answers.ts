@@ -122,7 +122,8 @@ export class Answers {
       return;
     }
     this.#fail(operation, error);
-    if (operation.seq === this.#window.next - 1 && this.#mayReuseSeq()) {
+    const mayBeRepeated = operation.call?.toldUnknown;
+    if (operation.seq === this.#window.next - 1 && !mayBeRepeated && this.#mayReuseSeq()) {
       this.#window.retractNewest();
       return;
     }

@@ -100,8 +100,9 @@ class Answers:
         if error.code in (Code.GONE, Code.CONFLICT):
             self._end(operation, error)
             return
+        may_be_repeated = operation.call is not None and operation.call.told_unknown
         self._fail(operation, error)
-        if operation.seq == self._window.next - 1 and self._may_reuse_seq():
+        if operation.seq == self._window.next - 1 and not may_be_repeated and self._may_reuse_seq():
             self._window.retract_newest()
             return
         # The seq is still free, and the cluster would hold every later operation until someone used it. So each that

@@ -134,8 +134,9 @@ final class Answers {
             end(seq, new Failure(seq, error));
             return;
         }
+        boolean mayBeRepeated = window.slot(seq).value != null && window.slot(seq).toldUnknown;
         fail(seq, error);
-        if (seq == window.next() - 1 && mayReuseSeq.getAsBoolean()) {
+        if (seq == window.next() - 1 && !mayBeRepeated && mayReuseSeq.getAsBoolean()) {
             window.retractNewest();
             return;
         }
