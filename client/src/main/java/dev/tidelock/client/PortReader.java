@@ -61,14 +61,14 @@ public final class PortReader extends PortSession {
         return session.take(new Call(callback, timeout, false), count);
     }
 
-    /** Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. */
+    /** Keeps enough takes outstanding for the port's rate, within the window, until the reader is closed. Any other end is an error for the callback. */
     public synchronized void subscribe(Callback callback) {
         if (subscription != null) {
             throw new IllegalStateException("the reader of " + port() + " already has a subscription");
         }
         Subscription started = new Subscription(session, callback);
         subscription = started;
-        started.refill();
+        started.start();
     }
 
     /** Says that the item of take {@code seq} has been dealt with. Each item needs its own call, in any order. */

@@ -55,6 +55,7 @@ final class Session implements Link.Listener {
 
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
+    private @Nullable Callback watcher;
     private long firstSeq;
     private long releasedByCaller;
     private int blockedCallers;
@@ -196,6 +197,12 @@ final class Session implements Link.Listener {
         takers.add(call, count);
         submitted(call);
         return seq;
+    }
+
+    /** The callback hears last, if the session ends other than by being closed. Throws if it has ended already. */
+    synchronized void watch(Callback callback) {
+        requireOpen();
+        watcher = callback;
     }
 
     /** Leaves a take's item to the next caller. Returns false if this one's answer is already on its way. */
@@ -582,10 +589,7 @@ final class Session implements Link.Listener {
                 blockedCallers--;
             }
         }
-        TidelockException error = isClosing() ? closed() : failure != null ? failure : answers.gapError();
-        if (error != null) {
-            throw new TidelockException(error.code(), String.valueOf(error.getMessage()));
-        }
+        requireOpen();
         if (cancels != cancelsBefore) {
             for (int caller = 0; caller < count; caller++) {
                 news.add(call.callback, CANCELLED);
@@ -593,6 +597,13 @@ final class Session implements Link.Listener {
             flushIn(0);
         }
         return cancels == cancelsBefore;
+    }
+
+    private void requireOpen() {
+        TidelockException error = isClosing() ? closed() : failure != null ? failure : answers.gapError();
+        if (error != null) {
+            throw new TidelockException(error.code(), String.valueOf(error.getMessage()));
+        }
     }
 
     static TidelockException noRoom(String port) {
@@ -618,6 +629,9 @@ final class Session implements Link.Listener {
             failure = forgetSent && answers.gapError() != null ? answers.gapError() : error;
             answers.failAll(error);
             takers.failAll(error);
+            if (watcher != null && !isClosing()) {
+                news.add(watcher, new News.Failure(window.next(), error));
+            }
             if (forgetSent && error.code() == Code.FORGOTTEN) {
                 // Nothing is kept that a done could release.
                 done.saved(Long.MAX_VALUE);

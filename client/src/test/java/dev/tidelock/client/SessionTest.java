@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidelock.client.TidelockException.Code;
 import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,29 @@ class SessionTest extends ClientFixture {
             assertThat(taken.take()).isEqualTo(expected);
         }
         assertThat(cluster.requests().size()).isLessThan(10_000);
+    }
+
+    @Test
+    void aSubscriptionWithAFullWindowHearsItsSessionEnd() {
+        connection.writer("queue/in").put(item(1));
+        CompletableFuture<Outcome> taken = new CompletableFuture<>();
+        CompletableFuture<TidelockException.Code> ended = new CompletableFuture<>();
+        connection.reader("queue/out", SessionOptions.named("customs").withWindow(1)).subscribe(new Callback() {
+            @Override
+            public void onOutcome(Outcome outcome) {
+                taken.complete(outcome);
+            }
+
+            @Override
+            public void onError(long seq, TidelockException error) {
+                ended.complete(error.code());
+            }
+        });
+        taken.join();
+
+        connection.reader("queue/out", "customs");
+
+        assertThat(ended).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(TidelockException.Code.SUPERSEDED);
     }
 
     @Test
