@@ -129,6 +129,21 @@ class Operations(Case):
         self.assertEqual(driver.reader(sink).call("take", timeoutMs=0).get("value"), None)
 
     @for_each_client
+    def test_a_session_that_says_no_done_hears_of_the_limit(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        options = {"client": "job", "keepOutcomes": True, "startingAt": 65_537}
+        with self.rejects("TOO_MANY: .*65536"):
+            driver.writer(source, **options).put(1, timeoutMs=10_000)
+        with self.rejects("TOO_MANY: .*65536"):
+            driver.reader(sink, **options).call("take", timeoutMs=10_000)
+
+    def test_a_numbered_command_past_the_limit_names_the_way_on(self) -> None:
+        source, sink = self.cluster.new_queue()
+        for words in ["put", source, "1", "--seq=65537"], ["take", sink, "--seq=65536", "--count=2"]:
+            with self.assertRaisesRegex(ChildProcessError, "at most 65536 past .* collect"):
+                self.cluster.run(*words, "--client=job", "--timeout=10s")
+
+    @for_each_client
     def test_mistakes_name_their_cause(self, driver: Driver) -> None:
         source, sink = self.cluster.new_queue()
         with self.rejects("NOT_FOUND: .*nowhere"):

@@ -4,6 +4,7 @@ import type { Call, Operation, Window, Word } from "./window.js";
 import { type CompletedRun, type NotCompleted, toError, toNumber, toStepId } from "./wire.js";
 
 const BEHIND = "no operation after seq";
+const PAST_DONE = "past the client's done";
 
 /** Whether an operation failed only because an earlier one was rejected. */
 export function isBehindRejection(error: TidelockError): boolean {
@@ -26,14 +27,16 @@ export class Answers {
   readonly #puts: boolean;
   readonly #listener: Listener;
   readonly #mayReuseSeq: () => boolean;
+  readonly #saysDone: boolean;
   /** Every operation below this is reported. */
   #reportFrom = 0;
 
-  constructor(window: Window, puts: boolean, listener: Listener, mayReuseSeq: () => boolean) {
+  constructor(window: Window, puts: boolean, listener: Listener, mayReuseSeq: () => boolean, saysDone: boolean) {
     this.#window = window;
     this.#puts = puts;
     this.#listener = listener;
     this.#mayReuseSeq = mayReuseSeq;
+    this.#saysDone = saysDone;
   }
 
   settledThrough(): number {
@@ -76,7 +79,8 @@ export class Answers {
     }
     if (answer.rejected) {
       const error = toError(answer.rejected);
-      if (error.code !== "TOO_MANY") {
+      const hopeless = seq === this.#window.first && !this.#saysDone && error.message.includes(PAST_DONE);
+      if (error.code !== "TOO_MANY" || hopeless) {
         this.#reject(operation, error, nowMs);
         return false;
       }

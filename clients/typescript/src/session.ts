@@ -67,7 +67,8 @@ export class Session implements Listener {
     this.window = new Window(settings.window);
     this.#putters = new Putters(port, this.window, settings.resume);
     this.takers = new Takers(this.window);
-    this.#answers = new Answers(this.window, puts, puts ? this.#putters : this.takers, () => this.#mayReuseSeq());
+    const callers = puts ? this.#putters : this.takers;
+    this.#answers = new Answers(this.window, puts, callers, () => this.#mayReuseSeq(), !settings.keepOutcomes);
     const acceptsFeeds = !puts && settings.acceptsFeeds;
     const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";

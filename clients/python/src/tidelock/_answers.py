@@ -9,6 +9,7 @@ from tidelock._values import Completed, Payload, Refused, Unknown
 from tidelock._window import NEVER, Call, Operation, Window, Word
 
 _BEHIND = "no operation after seq"
+_PAST_DONE = "past the client's done"
 
 
 def is_behind_rejection(error: TidelockError) -> bool:
@@ -27,7 +28,9 @@ class Listener(Protocol):
 
 
 class Answers:
-    def __init__(self, window: Window, puts: bool, listener: Listener, may_reuse_seq: Callable[[], bool]) -> None:
+    def __init__(
+        self, window: Window, puts: bool, listener: Listener, may_reuse_seq: Callable[[], bool], says_done: bool
+    ) -> None:
         # Why the session can start nothing more, if a rejection has left a gap in its numbers.
         self.gap_error: TidelockError | None = None
         self._gap_seq = 0
@@ -35,6 +38,7 @@ class Answers:
         self._puts = puts
         self._listener = listener
         self._may_reuse_seq = may_reuse_seq
+        self._says_done = says_done
         # Every operation below this is reported.
         self._report_from = 0
 
@@ -67,7 +71,8 @@ class Answers:
             return False
         if answer.HasField("rejected"):
             error = from_wire(answer.rejected)
-            if error.code is not Code.TOO_MANY:
+            hopeless = answer.seq == self._window.first and not self._says_done and _PAST_DONE in error.message
+            if error.code is not Code.TOO_MANY or hopeless:
                 self._reject(operation, error, now)
                 return False
         elif now >= operation.deadline:

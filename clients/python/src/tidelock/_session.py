@@ -57,7 +57,7 @@ class Session:
         self.putters = Putters(port, self.window, self.news, holds=options.resume)
         self.takers = Takers(self.window, self.news)
         self._callers: Putters | Takers = self.putters if puts else self.takers
-        self.answers = Answers(self.window, puts, self._callers, self._may_reuse_seq)
+        self.answers = Answers(self.window, puts, self._callers, self._may_reuse_seq, not options.keep_outcomes)
         self._unattended = Batch(self._put_unattended)
         # How many more puts may join the newest batch.
         self._sure_room = 0

@@ -8,6 +8,7 @@ import dev.tidelock.client.proto.Error;
 import dev.tidelock.client.proto.NotCompleted;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the cluster's answers to a {@link Window}, and reports how each operation ends. Needs the session's lock. */
@@ -16,6 +17,7 @@ final class Answers {
     static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final String BEHIND = "no operation after seq ";
+    private static final String PAST_DONE = "past the client's done";
 
     /** Passes words on to the callers. */
     interface Listener {
@@ -28,15 +30,18 @@ final class Answers {
     private final Window window;
     private final Listener listener;
     private final BooleanSupplier mayReuseSeq;
+    /** Whether the session will say no {@code done} by itself that makes room for a seq. */
+    private final LongPredicate outrunsDone;
     /** Every operation below this has had its last word. */
     private long reportFrom;
     /** The first rejection that left a gap in the numbers, and what it means for every later operation. */
     private @Nullable Failure gap;
 
-    Answers(Window window, Listener listener, BooleanSupplier mayReuseSeq) {
+    Answers(Window window, Listener listener, BooleanSupplier mayReuseSeq, LongPredicate outrunsDone) {
         this.window = window;
         this.listener = listener;
         this.mayReuseSeq = mayReuseSeq;
+        this.outrunsDone = outrunsDone;
     }
 
     /** Whether an operation failed only because an earlier one was rejected. */
@@ -88,7 +93,8 @@ final class Answers {
             return false;
         }
         if (answer.hasRejected()) {
-            if (answer.getRejected().getCode() != Error.Code.TOO_MANY) {
+            boolean hopeless = seq == window.first() && outrunsDone.test(seq) && answer.getRejected().getMessage().contains(PAST_DONE);
+            if (answer.getRejected().getCode() != Error.Code.TOO_MANY || hopeless) {
                 reject(seq, TidelockException.of(answer.getRejected()), nowNanos);
                 return false;
             }

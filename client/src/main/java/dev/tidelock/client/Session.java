@@ -97,7 +97,7 @@ final class Session implements Link.Listener {
         ticker = new Ticker(servers.loop(), this::tick);
         window = new Window(options.window());
         takers = new Takers(window, news);
-        answers = new Answers(window, puts ? putters : takers, this::mayReuseSeq);
+        answers = new Answers(window, puts ? putters : takers, this::mayReuseSeq, this::outrunsDone);
         Open open = Open.newBuilder()
                 .setPort(port)
                 .setClient(options.client())
@@ -138,6 +138,10 @@ final class Session implements Link.Listener {
     /** Whether the next put may have a rejected one's seq. Not if it was made already, or if a later run goes by the numbers. */
     private boolean mayReuseSeq() {
         return !puts || (blockedCallers == 0 && options.forgetOnClose());
+    }
+
+    private boolean outrunsDone(long seq) {
+        return options.shared() && seq - releasedByCaller > SessionOptions.KEPT_OUTCOMES;
     }
 
     private boolean resumesTheNameOf(Session other) {

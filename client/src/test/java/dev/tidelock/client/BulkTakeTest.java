@@ -14,7 +14,7 @@ class BulkTakeTest implements Callback {
     private final Window window = new Window(16);
     private final News news = new News();
     private final Takers takers = new Takers(window, news);
-    private final Answers answers = new Answers(window, takers, () -> true);
+    private final Answers answers = new Answers(window, takers, () -> true, seq -> false);
     private final List<String> heard = new ArrayList<>();
     private final Call bulk = new Call(this, Duration.ZERO, false);
 

@@ -94,6 +94,15 @@ final class OperationOptions {
         }
     }
 
+    /** Numbered operations say no {@code done}, so no wait would bring them within the cluster's limit. */
+    void requireRoom(PortSession session, long count) {
+        if (seq != null && seq - session.doneAtOpen() > SessionOptions.KEPT_OUTCOMES - count + 1) {
+            throw Failure.refused("a seq may be at most %d past the client's done, which is %d. To release the kept outcomes: %s"
+                    .formatted(SessionOptions.KEPT_OUTCOMES, session.doneAtOpen(),
+                            cluster.commandLine(List.of("collect", session.port(), "--client", session.client()))));
+        }
+    }
+
     int reportRefused(String operation, PortSession session, Events.Refused refused) {
         output.report(Answer.refused(session, refused.seq(), refused.reason()), () -> {});
         Output.note("refused (%s): the %s on %s did not happen and never will."

@@ -65,6 +65,7 @@ final class PutCommand implements Callable<Integer> {
     }
 
     private int putOne(PortWriter writer, Events events, Payload value) throws InterruptedException {
+        options.requireRoom(writer, 1);
         events.unlessEnding(1, () -> writer.put(value, options.timeout, events));
         return switch (events.next()) {
             case Events.Completed(var outcome) -> {

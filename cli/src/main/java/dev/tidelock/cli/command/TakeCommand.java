@@ -52,6 +52,7 @@ final class TakeCommand implements Callable<Integer> {
         try (Tidelock cluster = options.connect()) {
             PortReader reader = options.reader(cluster, port);
             try (Events events = new Events(cluster, reader)) {
+                options.requireRoom(reader, count);
                 return new TakeStream(reader, events, options, items, false, options.seq != null).run();
             }
         }
