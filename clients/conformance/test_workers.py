@@ -18,7 +18,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import tidelock
-from driver import PATIENCE_SECONDS, WORKERS
+from driver import CLIENTS, PATIENCE_SECONDS, PYTHON, WORKERS
 from suite import shared_cluster
 
 LEASE_SECONDS = 2
@@ -108,7 +108,7 @@ def for_each_worker(test: Callable[["Workers", Queue], None]) -> Callable[["Work
 class Workers(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
-        _deploy("workers", 32)
+        _deploy("workers", 40)
 
     @for_each_worker
     def test_reports_results_and_errors(self, queue: Queue) -> None:
@@ -195,6 +195,18 @@ class Workers(unittest.TestCase):
 
         self.assertIn(f"BAD_REQUEST: {sink} is not the work of a jobs buffer", said)
         self.assertEqual(next(queue.cluster.reader(sink, said.split()[-1])).item.parse(), {"job": 7})
+
+    def test_a_python_worker_outlives_the_main_thread(self) -> None:
+        with ExitStack() as ending:
+            queue = Queue("python", "workers", next(_lanes), ending)
+            program = str(CLIENTS / "conformance/drivers/outlive_main.py")
+            command = [PYTHON, program, queue.port("work"), queue.port("result")]
+            worker = subprocess.Popen(command, env=shared_cluster().environment, stdout=subprocess.PIPE)
+            ending.callback(ending.enter_context(worker).kill)
+            assert worker.stdout is not None and worker.stdout.readline()
+            queue.put({})
+
+            self.assertEqual(queue.take("out", "value"), [1])
 
     def test_fails_once_its_connector_is_undeployed(self) -> None:
         _deploy("brief", len(WORKERS))

@@ -1,16 +1,15 @@
 """The blocking client, safe to use from any thread. `_errands` says how it outlasts an interrupt."""
 
-import asyncio
 import inspect
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
 from tidelock._errands import ERRANDS, Batch
 from tidelock._errors import TidelockError
-from tidelock._lease import Job, Lease
+from tidelock._handlers import HandlerThreads
+from tidelock._lease import Job
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
 from tidelock._session import Session
@@ -196,16 +195,6 @@ class Worker:
         self.close()
 
 
-def _attempt(threads: ThreadPoolExecutor, handler: Callable[[Job], object], lease: Lease) -> asyncio.Future[Payload]:
-    def handle() -> Payload:
-        try:
-            return lease.success(handler(lease.job))
-        except BaseException as error:
-            return lease.failure(error)
-
-    return asyncio.wrap_future(threads.submit(handle))
-
-
 class Tidelock:
     """A connection to a cluster. It dials servers as its sessions need them."""
 
@@ -250,8 +239,8 @@ class Tidelock:
         check_arguments(handler, concurrency)
         if inspect.iscoroutinefunction(handler):
             raise TypeError("the handler is a coroutine function: use tidelock.aio")
-        threads = ThreadPoolExecutor(concurrency, "tidelock-handler")
-        tasks = WorkerTasks(self._connection, work, result, partial(_attempt, threads, handler))
+        threads = HandlerThreads(handler)
+        tasks = WorkerTasks(self._connection, work, result, threads.attempt, threads.stop)
 
         def undo() -> None:
             NETWORK.start(tasks.close())

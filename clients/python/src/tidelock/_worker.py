@@ -68,7 +68,10 @@ class _Reopening:
 
 
 class WorkerTasks:
-    def __init__(self, connection: Connection, work: str, result: str, attempt: Attempt) -> None:
+    def __init__(
+        self, connection: Connection, work: str, result: str, attempt: Attempt, on_end: Callable[[], None] | None = None
+    ) -> None:
+        self._on_end = on_end
         self._work = _Reopening(connection, work, puts=False)
         self._results = _Reopening(connection, result, puts=True)
         self._attempt = attempt
@@ -115,6 +118,8 @@ class WorkerTasks:
             self._closing.set()
             for task in tasks:
                 task.cancel()
+            if self._on_end is not None:
+                self._on_end()
             await asyncio.gather(*(NETWORK.finish(port.session.close()) for port in (self._work, self._results)))
 
     async def _serve(self) -> None:
