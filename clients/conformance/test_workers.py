@@ -136,6 +136,24 @@ class Workers(unittest.TestCase):
                 self.assertRegex(error, cause)
 
     @for_each_worker
+    def test_a_delay_past_the_longest_still_postpones(self, queue: Queue) -> None:
+        queue.put({"failures": 1, "retryMs": 2**29 * 1000}, *[{}] * 20)
+        queue.start(1)
+
+        self.assertEqual(queue.take("out", "value", 20), [1] * 20)
+        with queue.cluster.reader(queue.port("out")) as out:
+            self.assertNotIsInstance(out.take(1), tidelock.Completed)
+
+    @for_each_worker
+    def test_a_rejected_result_costs_no_other_job_a_try(self, queue: Queue) -> None:
+        good = {"awaits": str(queue.gate)}
+        queue.put(*[{**good, "text": "NaN"}, {**good, "text": "[" * 1000 + "]" * 1000}, good, good] * 4)
+        queue.start(16, starts=16)
+        queue.gate.touch()
+
+        self.assertEqual(queue.take("out", "value", 8), [1] * 8)
+
+    @for_each_worker
     def test_takes_only_for_idle_handlers_and_renews_until_they_end(self, queue: Queue) -> None:
         queue.put_gated(4)
         worker = queue.start(3, starts=3)

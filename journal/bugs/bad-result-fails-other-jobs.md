@@ -4,4 +4,4 @@
 - **Cause.** A report behind a rejected one fails with the same code, which the worker took for its own verdict.
 - **Fix.** Such a report is put again on the next session, in all three libraries. The library knows it by the start of the message that it wrote itself.
 - **Cost.** None known. No test reaches the Java worker's branch.
-- **Test.** `faults/clients/bad_result_fails_other_jobs.py`.
+- **Tests.** `faults/clients/bad_result_fails_other_jobs.py`, and `test_a_rejected_result_costs_no_other_job_a_try`.
