@@ -144,6 +144,17 @@ class Operations(Case):
                 self.cluster.run(*words, "--client=job", "--timeout=10s")
 
     @for_each_client
+    def test_a_name_opened_in_the_wrong_direction_ends_no_session(self, driver: Driver) -> None:
+        source, sink = self.cluster.new_queue()
+        writer, reader = driver.writer(source, client="service"), driver.reader(sink, client="service")
+        with self.rejects("WRONG_DIRECTION: .* is an output"):
+            driver.writer(sink, client="service")
+        with self.rejects("WRONG_DIRECTION: .* is an input"):
+            driver.reader(source, client="service")
+        writer.put(7)
+        self.assertEqual(reader.call("take")["value"], as_json(7))
+
+    @for_each_client
     def test_mistakes_name_their_cause(self, driver: Driver) -> None:
         source, sink = self.cluster.new_queue()
         with self.rejects("NOT_FOUND: .*nowhere"):

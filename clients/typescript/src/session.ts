@@ -72,7 +72,8 @@ export class Session implements Listener {
     const acceptsFeeds = !puts && settings.acceptsFeeds;
     const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";
-    this.#link = new Link(servers, { port, client, resume, ephemeral, acceptsFeeds, near }, this);
+    const direction = resume ? { isPutPort: puts } : {};
+    this.#link = new Link(servers, { port, client, resume, ephemeral, acceptsFeeds, near, ...direction }, this);
     this.#link.askNext();
   }
 

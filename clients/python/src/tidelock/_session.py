@@ -87,6 +87,8 @@ class Session:
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
+        if options.resume:
+            opening.is_put_port = puts
         self._link = Link(servers, opening, self)
         # An idle session gets no ticks, so that it costs nothing.
         self._ticking = True

@@ -98,15 +98,17 @@ final class Session implements Link.Listener {
         window = new Window(options.window());
         takers = new Takers(window, news);
         answers = new Answers(window, puts ? putters : takers, this::mayReuseSeq, this::outrunsDone);
-        Open open = Open.newBuilder()
+        Open.Builder open = Open.newBuilder()
                 .setPort(port)
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
                 .setEphemeral(options.expires())
-                .setNear(servers.options().addresses().get(0))
-                .build();
-        link = new Link(servers, open, this);
+                .setNear(servers.options().addresses().get(0));
+        if (resumes()) {
+            open.setIsPutPort(puts);
+        }
+        link = new Link(servers, open.build(), this);
     }
 
     /**

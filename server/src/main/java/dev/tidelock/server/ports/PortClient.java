@@ -77,6 +77,11 @@ public record PortClient(
         return operation == null || operation == route.operation();
     }
 
+    /** Whether it would resume, and so end, a client of the other direction. */
+    boolean mistakes(Route route) {
+        return resume() && open.hasIsPutPort() && open.getIsPutPort() != (route.operation() == Operation.PUT);
+    }
+
     public String address() {
         return connector + "/" + port;
     }

@@ -101,7 +101,7 @@ public final class Ports {
 
     private @Nullable Route running(PortClient client) {
         Route route = directory.port(client.connector(), client.port());
-        return route != null && client.fits(route) ? route : null;
+        return route != null && client.fits(route) && !client.mistakes(route) ? route : null;
     }
 
     private @Nullable Route closed(PortClient client) {
@@ -244,6 +244,10 @@ public final class Ports {
 
     private static Route permitted(PortClient client, Route route) {
         client.require(route.operation());
+        if (client.mistakes(route)) {
+            throw Failure.WRONG_DIRECTION.because(client.address()
+                    + (route.operation() == Operation.PUT ? " is an input: put to it" : " is an output: take from it"));
+        }
         return route;
     }
 
