@@ -22,12 +22,15 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** An HTTP request at a server that does not lead its port. */
 class ForwardingTest {
     private static final String PUT = "{'port': 'orders/in', 'client': 'c', 'seq': 1, 'value': 7}";
+    private static final String BATCH = PUT.replace("'value': 7", "'values': [" + "7, ".repeat(99) + "7]");
     private static final String NAME = "{'port': 'orders/in', 'client': 'c'}";
 
     private final StubMember entry = StubMember.start("entry");
@@ -175,6 +178,34 @@ class ForwardingTest {
         successor.shard.fill();
         entry.follow(successor);
         assertThat(answer.join().field("outcome")).isEqualTo("unknown");
+    }
+
+    @Test
+    void aLargeBatchThatIsRejectedIsNotUnknown() throws Exception {
+        CompletableFuture<Answer> answer = http.postLater("put", BATCH);
+
+        answerBatch(answer, (caller, seq) -> caller.rejected(seq, Problem.GONE, "x".repeat(200)));
+
+        assertThat(answer.join().status()).isEqualTo(410);
+    }
+
+    @Test
+    void aLargeRepeatOfAnOldGenerationGetsItsOutcomes() throws Exception {
+        CompletableFuture<Answer> answer = http.postLater("put", BATCH);
+
+        answerBatch(answer, (caller, seq) -> caller.refused(seq, "x".repeat(200)));
+
+        assertThat(answer.join().status()).isEqualTo(207);
+    }
+
+    /** At each try, and without {@code opened}. */
+    private void answerBatch(CompletableFuture<Answer> answer, ObjIntConsumer<Caller> each)
+            throws InterruptedException {
+        while (!answer.isDone()) {
+            if ("put 100 7".equals(leader.shard.heard.poll(10, TimeUnit.MILLISECONDS))) {
+                leader.shard.answer(caller -> IntStream.rangeClosed(1, 100).forEach(seq -> each.accept(caller, seq)));
+            }
+        }
     }
 
     @Test

@@ -15,8 +15,14 @@ record Delivery(Response response, int bytes) {
         return new Delivery(response, response.getSerializedSize());
     }
 
-    static Delivery within(int roomBytes, Response response) {
+    static Delivery within(int roomBytes, LeaderRequest request, Response response) {
         int bytes = response.getSerializedSize();
+        var rejection = bytes > roomBytes ? request.rejectionIn(response) : null;
+        if (rejection != null) {
+            // Withheld, they would look like outcomes of operations that may have happened.
+            return whole(
+                    response.toBuilder().clearNotCompleted().setError(rejection).build());
+        }
         return new Delivery(
                 bytes <= roomBytes
                         ? response

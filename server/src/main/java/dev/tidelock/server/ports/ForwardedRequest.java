@@ -2,7 +2,6 @@ package dev.tidelock.server.ports;
 
 import com.google.common.collect.ImmutableSet;
 import dev.tidelock.client.proto.Error;
-import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
@@ -160,8 +159,10 @@ final class ForwardedRequest {
 
     private void heard(Route route, @Nullable Delivery delivery) {
         Response response = delivery == null ? null : delivery.response();
-        if (delivery == null || response == null || response.hasRedirect() || response.equals(Exchange.NOT_HERE)) {
-            if (!Exchange.NOT_HERE.equals(response)) {
+        boolean notHere = delivery != null && delivery.isWhole() && Exchange.NOT_HERE.equals(response);
+        Error rejection = response == null ? null : leaderRequest.rejectionIn(response);
+        if (delivery == null || response == null || response.hasRedirect() || notHere) {
+            if (!notHere) {
                 noteUnanswered();
             }
             ports.doubt(route.shard());
@@ -185,10 +186,8 @@ final class ForwardedRequest {
                 noteUnanswered();
             }
             failed(error);
-        } else if (leaderRequest.hasOperation()
-                && response.getNotCompletedCount() == leaderRequest.batch().operations()
-                && response.getNotCompletedList().stream().allMatch(NotCompleted::hasRejected)) {
-            failed(Failure.exception(response.getNotCompleted(0).getRejected()));
+        } else if (rejection != null) {
+            failed(Failure.exception(rejection));
         } else if (!leaderRequest.withdraws() && !(delivery.isWhole() && tryHold(delivery.bytes()))) {
             fetchWithRoom(delivery);
         } else {

@@ -103,8 +103,10 @@ public final class Forwarder {
         return Cancellable.map(
                 Cancellable.compose(
                         CompletableFuture.supplyAsync(() -> LeaderRequest.read(bytes), thread),
-                        leaderRequest -> serve(leaderRequest, thread)),
-                response -> Delivery.within(roomBytes, response).toBytes());
+                        leaderRequest -> Cancellable.map(
+                                serve(leaderRequest, thread),
+                                response -> Delivery.within(roomBytes, leaderRequest, response))),
+                Delivery::toBytes);
     }
 
     private CompletableFuture<Response> serve(LeaderRequest leaderRequest, EventExecutor thread) {

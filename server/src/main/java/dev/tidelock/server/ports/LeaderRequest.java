@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnknownFieldSet;
+import dev.tidelock.client.proto.Error;
+import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Open;
 import dev.tidelock.client.proto.Recall;
 import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
@@ -100,6 +103,15 @@ record LeaderRequest(
 
     Opening.Kind kind() {
         return hasOperation() ? Opening.Kind.OPERATION : Opening.Kind.CALL;
+    }
+
+    /** The first rejection, if the response rejects every operation. */
+    @Nullable
+    Error rejectionIn(Response response) {
+        boolean all = hasOperation()
+                && response.getNotCompletedCount() == batch().operations()
+                && response.getNotCompletedList().stream().allMatch(NotCompleted::hasRejected);
+        return all ? response.getNotCompleted(0).getRejected() : null;
     }
 
     boolean hasOperation() {
