@@ -93,7 +93,9 @@ final class Answers {
             return false;
         }
         if (answer.hasRejected()) {
-            boolean hopeless = seq == window.first() && outrunsDone.test(seq) && answer.getRejected().getMessage().contains(PAST_DONE);
+            boolean hopeless = seq == window.first()
+                    && outrunsDone.test(seq)
+                    && answer.getRejected().getMessage().contains(PAST_DONE);
             if (answer.getRejected().getCode() != Error.Code.TOO_MANY || hopeless) {
                 reject(seq, TidelockException.of(answer.getRejected()), nowNanos);
                 return false;

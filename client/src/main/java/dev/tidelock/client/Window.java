@@ -121,7 +121,9 @@ final class Window {
 
     /** Released operations behind an unreleased one count only towards the cluster's limit. */
     int room() {
-        return putBytes >= MAX_PUT_BYTES ? 0 : Math.min(limit - unreleased, SessionOptions.KEPT_OUTCOMES - (int) (next - first));
+        return putBytes >= MAX_PUT_BYTES
+                ? 0
+                : Math.min(limit - unreleased, SessionOptions.KEPT_OUTCOMES - (int) (next - first));
     }
 
     /** Whether puts are piling up while they wait for the flight to have room. */

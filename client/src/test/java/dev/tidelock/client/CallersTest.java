@@ -191,7 +191,7 @@ class CallersTest extends ClientFixture {
         cluster.elect(FakeCluster.NO_LEADER);
         assertThat(writer.put(item(0), BRIEFLY)).isInstanceOf(Outcome.Unknown.class);
         cluster.elect(0);
-        for (int i = 1; i < Putters.KEPT_OUTCOMES; i++) {
+        for (int i = 1; i < SessionOptions.KEPT_OUTCOMES; i++) {
             writer.put(item(i), null, callback(outcome -> {}));
         }
 

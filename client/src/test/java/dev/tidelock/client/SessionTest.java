@@ -57,17 +57,19 @@ class SessionTest extends ClientFixture {
         connection.writer("queue/in").put(item(1));
         CompletableFuture<Outcome> taken = new CompletableFuture<>();
         CompletableFuture<TidelockException.Code> ended = new CompletableFuture<>();
-        connection.reader("queue/out", SessionOptions.named("customs").withWindow(1)).subscribe(new Callback() {
-            @Override
-            public void onOutcome(Outcome outcome) {
-                taken.complete(outcome);
-            }
+        connection
+                .reader("queue/out", SessionOptions.named("customs").withWindow(1))
+                .subscribe(new Callback() {
+                    @Override
+                    public void onOutcome(Outcome outcome) {
+                        taken.complete(outcome);
+                    }
 
-            @Override
-            public void onError(long seq, TidelockException error) {
-                ended.complete(error.code());
-            }
-        });
+                    @Override
+                    public void onError(long seq, TidelockException error) {
+                        ended.complete(error.code());
+                    }
+                });
         taken.join();
 
         connection.reader("queue/out", "customs");

@@ -138,8 +138,8 @@ final class Events implements Callback, AutoCloseable {
             ending = true;
             endingSinceNanos = System.nanoTime();
             if (cancels) {
- session.cancel();
-}
+                session.cancel();
+            }
             if (session instanceof PortReader) {
                 queue.add(Optional.empty());
             } else {

@@ -97,9 +97,13 @@ final class OperationOptions {
     /** Numbered operations say no {@code done}, so no wait would bring them within the cluster's limit. */
     void requireRoom(PortSession session, long count) {
         if (seq != null && seq - session.doneAtOpen() > SessionOptions.KEPT_OUTCOMES - count + 1) {
-            throw Failure.refused("a seq may be at most %d past the client's done, which is %d. To release the kept outcomes: %s"
-                    .formatted(SessionOptions.KEPT_OUTCOMES, session.doneAtOpen(),
-                            cluster.commandLine(List.of("collect", session.port(), "--client", session.client()))));
+            throw Failure.refused(
+                    "a seq may be at most %d past the client's done, which is %d. To release the kept outcomes: %s"
+                            .formatted(
+                                    SessionOptions.KEPT_OUTCOMES,
+                                    session.doneAtOpen(),
+                                    cluster.commandLine(
+                                            List.of("collect", session.port(), "--client", session.client()))));
         }
     }
 
