@@ -8,6 +8,18 @@ Five ways still hung: a latch, a future of the handler's own, a lock, a late wai
 
 **The cost.** A handler that skips a `seq` at or below its last must now be chained. Unchained, it dropped 135 of 400 items (`chained_handlers_keep_order --unchained`), and chained none.
 
+**Bringing the order back was tried, and failed.** A named reader completed its futures in turn, and passed a handler that had stood for a second.
+
+| | Plain futures | In turn |
+|---|--:|--:|
+| Items of 400 that the unchained ledger dropped | 203 | 0 |
+| The same, if each future also has an async stage, whose thread may run the handler | not run | 32 |
+| The same, if one handler takes 1.5 s | not run | 1 |
+| 100 handlers that each block for 200 ms | 0.4 s | 20 s |
+
+The loss became rare instead of plain, and programs that rely on 0.4.0's handlers running at once became 50 times slower.
+No patience serves both: a handler that is parked on a latch may await its database, and must not be passed, or a later handler, and must be.
+
 **Who completes them.** One process kept 8,192 `putAsync` and as many `takeAsync` calls of 100 bytes outstanding, each with a short handler, through a queue on one server.
 Both shared four cores of a busy machine. Each run is the median of five rounds.
 
