@@ -45,6 +45,20 @@ class DemotionTest {
     }
 
     @Test
+    void aDemotionThatIsRepeatedAfterItsUndoGetsItsFirstAnswer() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            var call =
+                    new AdminCall("first", cluster.status().servers().getFirst().ifVersion());
+            var demotion = new Membership.Demote("a1", false);
+            cluster.admin().during(call).demote(demotion);
+            cluster.admin().demote(new Membership.Demote("a1", true));
+            cluster.awaitStatus(status -> leads(status, "a1"));
+
+            assertThat(cluster.admin().during(call).demote(demotion).message()).doesNotContain("no other copy");
+        }
+    }
+
+    @Test
     void aServerWhoseDiskHangsGivesUpItsLeadsThoughItsStewardHangsToo() {
         var hanging = new AtomicBoolean();
         var mended = new CompletableFuture<Boolean>();

@@ -336,6 +336,21 @@ class DeployTest {
     }
 
     @Test
+    void aRunningJobKeepsTheLeaseThatItsWorkerWasTold() {
+        String text =
+                "import reo.jobs; main(in, work, result, out, failed) { jobs<\"\", \"%s\", 1, 9>(in, work, result, out, failed) }";
+        cluster.deploy("leases", text.formatted("1h"));
+        TestClient work = new TestClient(cluster, "leases", "work");
+        List.of(1, 2).forEach(new TestClient(cluster, "leases", "in")::put);
+        assertThat(work.take()).endsWith("\"job\":1}");
+
+        cluster.deploy("leases", text.formatted("100ms"));
+
+        assertThat(work.take()).endsWith("\"job\":2}");
+        assertThat(new TestClient(cluster, "leases", "failed").take()).startsWith("{\"job\":2,");
+    }
+
+    @Test
     void aConnectorsOwnTokensDoNotHoldUpItsUndeploy() {
         cluster.deploy("turns", "main(p[1..3]) { sequencer(p[1..3]) }");
         assertThat(new TestClient(cluster, "turns", "p[1]").put(1)).isEqualTo(TestClient.COMPLETED);

@@ -7,8 +7,11 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.engine.Stock;
+import dev.tidelock.model.End;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +147,41 @@ class PartwayItemsTest {
                         .lineage()
                         .stranded())
                 .contains("old->x");
+    }
+
+    @Test
+    void lettersOfTwoOutputsGoBackInAConsignmentForEach() {
+        Definition jobs = Bequest.define(
+                "main(in, w, r, out) { jobs<\"\", \"1h\", 1, 999>(in, w, r, x, x) filter<\"value.ok\">(x, out) }");
+        List<String> ends = jobs.buffers().values().stream()
+                .filter(buffer -> buffer.keyed() != null)
+                .findAny()
+                .orElseThrow()
+                .endNames()
+                .reversed();
+        String office = Bequest.holders(jobs).stream()
+                .filter(Layout.BufferPlace::isForDeadLetters)
+                .findAny()
+                .orElseThrow();
+        List<Overrides.Letter> letters = IntStream.range(0, 100)
+                .mapToObj(number -> new Overrides.Letter(1, office, number, ends.get(number % 2)))
+                .toList();
+        List<Inheritance.Found> stocks = Bequest.holders(jobs).stream()
+                .map(name ->
+                        new Inheritance.Found(0, new Stock(End.Kind.POP, name, name.equals(office) ? 100 : 0, 0, 0)))
+                .toList();
+        var retry = new Overrides(List.of(), List.of(), "call", letters, Overrides.Progress.NONE);
+
+        var inheritance = new Inheritance(
+                stocks,
+                Layouts.of(1, "", jobs),
+                jobs,
+                new Definition(jobs.connector(), jobs.placement(), jobs.plan(), retry));
+
+        assertThat(inheritance.lineage().dropped()).isEqualTo(100);
+        assertThat(jobs.plan().parts())
+                .allSatisfy(part ->
+                        assertThat(inheritance.consignments(part.shard())).hasSizeLessThan(5));
     }
 
     private static Bequest withLetters(String before, String after) {

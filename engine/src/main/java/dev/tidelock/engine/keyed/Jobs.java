@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ final class Jobs implements Kind {
         WAITING,
         /** It is in the outlet for {@code work}, which has its jobs oldest first. Its row's time is the lease that its ticket tells, in milliseconds. */
         OFFERED,
-        /** Since its time. */
+        /** Since its time. A fourth mark is the lease that its ticket tells, which 0.4.0 leaves out. */
         LEASED,
         /** Its one item is what is to leave. An earlier job of its key has yet to leave by the other output. */
         FINISHED,
@@ -81,6 +82,9 @@ final class Jobs implements Kind {
 
         /** Its ticket's serial, and once it is finished the end by which it leaves. */
         long serial;
+
+        /** While it is offered or leased. Its worker renews by this, so a change does not shorten it. */
+        long toldLeaseMillis;
 
         Job(long id, Line line) {
             this.id = id;
@@ -121,7 +125,8 @@ final class Jobs implements Kind {
     private final Deque<Job> offered = new ArrayDeque<>();
 
     /** In the order in which their leases end. */
-    private final SequencedSet<Job> leased = new LinkedHashSet<>();
+    private final SequencedSet<Job> leased =
+            new TreeSet<>(Comparator.<Job>comparingLong(this::leaseEndNanos).thenComparingLong(job -> job.id));
 
     /** Those whose values are only in the inlet, oldest first. */
     private final SequencedSet<Job> passedOver = new LinkedHashSet<>();
@@ -210,7 +215,7 @@ final class Jobs implements Kind {
                 break;
             }
             if (!fail(leased.getFirst(), EXPIRED, 0)) {
-                readAhead(leased.stream().takeWhile(job -> job.time + leaseNanos <= table.nowNanos()));
+                readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
             if (table.isSliceOver()) {
@@ -336,6 +341,7 @@ final class Jobs implements Kind {
         job.attempts = row.mark(1);
         job.serial = row.mark(2);
         job.time = timeOf(row);
+        job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : row.marks().length > 3 ? row.mark(3) : 0;
         offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
@@ -378,6 +384,7 @@ final class Jobs implements Kind {
             Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
             if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial();
+                job.toldLeaseMillis = definition.leaseMillis();
                 if (oldest == null || passedOver.remove(job)) {
                     inlet.recall(job.id);
                     save(job, State.OFFERED, 0, List.of(value));
@@ -542,7 +549,11 @@ final class Jobs implements Kind {
     }
 
     private long leaseEndNanos() {
-        return leased.isEmpty() ? NEVER : leased.getFirst().time + leaseNanos;
+        return leased.isEmpty() ? NEVER : leaseEndNanos(leased.getFirst());
+    }
+
+    private long leaseEndNanos(Job job) {
+        return job.time + Math.max(leaseNanos, TimeUnit.MILLISECONDS.toNanos(job.toldLeaseMillis));
     }
 
     /** Returns false while what is to leave is on disk. */
@@ -655,7 +666,10 @@ final class Jobs implements Kind {
 
     private void save(Job job, State state, int keptItems, List<Value> items) {
         job.state = state;
-        long[] marks = {State.BY_CODE.indexOf(state), job.attempts, job.serial};
+        long code = State.BY_CODE.indexOf(state);
+        long[] marks = state == State.LEASED
+                ? new long[] {code, job.attempts, job.serial, job.toldLeaseMillis}
+                : new long[] {code, job.attempts, job.serial};
         long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
         table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);
     }
