@@ -4,6 +4,6 @@
 
 **Cause.** `RuleFiring.call` took an open cut wire for an end.
 
-**Fix.** It asks `Blame.isPut`, which knows both. The random generators still draw no such expressions.
+**Fix.** It asks `Blame.isPut`, which knows both. The simulator drew no such expressions, and `sim/seeds mixed` now does.
 
 **Test.** `OwnStateTest`.

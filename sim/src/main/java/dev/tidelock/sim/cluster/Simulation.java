@@ -45,6 +45,9 @@ public final class Simulation {
     private final Scenario scenario;
     private final World world;
 
+    /** Whether readers alone can empty the connector's keyed buffers. In a random one, an output may lead nowhere. */
+    private boolean drains = true;
+
     private Simulation(Scenario scenario, Pace pace, SplittableRandom random) {
         this.random = random;
         this.scenario = scenario;
@@ -118,6 +121,14 @@ public final class Simulation {
     /** A short run of a random connector that is cut at random, with no fault but the clients' own. */
     public static Summary runCalm(long seed) {
         return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
+    }
+
+    /** On a connector that mixes all features. One seed in four is as {@link #run}, and the others as {@link #runCalm}. */
+    public static Summary runMixed(long seed) {
+        return run(seed, Pace.ERRATIC, Scenario::drawMixed, simulation -> {
+            simulation.drains = false;
+            return seed % 4 == 0 ? simulation.runWithFaults(() -> {}) : simulation.runWithoutFaults();
+        });
     }
 
     private static Summary run(
@@ -244,7 +255,7 @@ public final class Simulation {
     }
 
     private void drainKeyedBuffers() {
-        for (long settled = -1; heldInKeyedBuffers() > 0; ) {
+        for (long settled = -1; drains && heldInKeyedBuffers() > 0; ) {
             checkState(world.settled != settled, "a keyed buffer keeps items from readers that wait");
             settled = world.settled;
             world.clients.stream()

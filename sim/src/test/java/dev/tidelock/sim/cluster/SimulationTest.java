@@ -69,6 +69,19 @@ class SimulationTest {
     }
 
     @Test
+    void promisesHoldWhereAllFeaturesMeet() {
+        assertThat(Seeds.run(Simulation::runMixed, FIRST, SEEDS / 15).failures())
+                .isEmpty();
+    }
+
+    /** The checker took these joins' true histories for false ones. */
+    @ParameterizedTest
+    @ValueSource(longs = {2549, 3210, 6919})
+    void andBesideAJoinWithABufferBehindItOrAMergerBeforeIt(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
+    @Test
     void promisesHoldWhereFragmentsFold() {
         Seeds seeds = Seeds.run(Simulation::runFolded, FIRST, SEEDS / 50);
 

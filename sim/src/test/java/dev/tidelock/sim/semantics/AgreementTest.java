@@ -50,6 +50,14 @@ class AgreementTest {
     }
 
     @Test
+    void allThatHoldsWithExpressionsOfSeveralItemsOfAnyType() {
+        cases.runMixed(CASES, this::runWithEverythingKnown);
+        cases.runMixed(CASES, this::runWithDoubts);
+        cases.runMixed(CASES, this::runWithLatitude);
+        assertThat(cases.seen()).contains("cut", "step with reasons", "refusal", "dead letter");
+    }
+
+    @Test
     void aTakeIsNotOptionalIfAnotherRuleWouldHaveItsFilterDropTheItem() {
         Cases.runOne(23_574, this::runWithLatitude);
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.semantics;
 
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.verify.reference.RandomConnectors;
 import dev.tidelock.verify.reference.RandomConnectors.Feature;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /** Runs a property on seeded random connectors. {@code -Dcases=N} sets how many, and {@code -DfirstSeed=N} the first. */
@@ -30,13 +32,31 @@ final class Cases {
     private final Map<String, Long> tally = new ConcurrentHashMap<>();
 
     void run(long usualCases, BiConsumer<Connector, Random> property) {
+        runSeeds(usualCases, seed -> runOne(seed, property));
+    }
+
+    /** On {@linkplain RandomConnectors#generateMixed mixed} connectors. Those with keyed buffers need an engine, and are left out. */
+    void runMixed(long usualCases, BiConsumer<Connector, Random> property) {
+        runSeeds(usualCases, seed -> {
+            Connector connector = RandomConnectors.generateMixed(seed);
+            if (connector.channels().stream().noneMatch(channel -> channel.primitive() instanceof Primitive.Keyed)) {
+                property.accept(connector, random(seed));
+            }
+        });
+    }
+
+    private static Random random(long seed) {
+        return new Random(seed * 0x9E3779B97F4A7C15L);
+    }
+
+    private void runSeeds(long usualCases, LongConsumer check) {
         Queue<AssertionError> failures = new ConcurrentLinkedQueue<>();
         long first = Long.getLong("firstSeed", 0);
         LongStream.range(first, first + Long.getLong("cases", usualCases))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        runOne(seed, property);
+                        check.accept(seed);
                     } catch (RuntimeException | AssertionError e) {
                         failures.add(new AssertionError("seed " + seed + ": " + e.getMessage(), e));
                     }
@@ -51,9 +71,7 @@ final class Cases {
     }
 
     static void runOne(long seed, BiConsumer<Connector, Random> property) {
-        property.accept(
-                RandomConnectors.generate(seed, 9, MIXES.get((int) (seed % MIXES.size()))),
-                new Random(seed * 0x9E3779B97F4A7C15L));
+        property.accept(RandomConnectors.generate(seed, 9, MIXES.get((int) (seed % MIXES.size()))), random(seed));
     }
 
     void count(String event) {

@@ -39,6 +39,25 @@ public final class RandomConnectors {
 
     private static final int ATTEMPTS = 8;
 
+    /** They make items of other types. None makes a value grow on its way round a loop. */
+    private static final List<String> CONVERSIONS = List.of(
+            "string(value)",
+            "int(value)",
+            "double(value)",
+            "[int(value)]",
+            "{'n': int(value)}",
+            "value % 2 == 0 ? dyn(string(value)) : value",
+            "value % 3 == 0 ? dyn(null) : value",
+            "value > 0");
+
+    private static final List<String> OPERATORS =
+            List.of("(a + b) % 1000", "a / (b % 3)", "b / a", "a < b ? a : b", "a == b ? 0 : b", "[int(a), int(b)]");
+
+    private static final List<String> KEYS = List.of("0", "value % 2", "string(value)", "6 / (value % 4)");
+
+    /** Whether it also draws keyed buffers, expressions of two arguments, and conversions. */
+    private final boolean mixed;
+
     private final Random random;
     private final List<Feature> features;
     private final ConnectorBuilder builder = new ConnectorBuilder();
@@ -47,7 +66,8 @@ public final class RandomConnectors {
     private final int putPorts;
     private int latestInput;
 
-    private RandomConnectors(Random random, Set<Feature> features) {
+    private RandomConnectors(Random random, Set<Feature> features, boolean mixed) {
+        this.mixed = mixed;
         this.random = random;
         this.features = features.stream().sorted().toList();
         putPorts = 1 + random.nextInt(3);
@@ -61,10 +81,19 @@ public final class RandomConnectors {
 
     /** Nearly all of these can fire a step at a port when all ports have a request. */
     public static Connector generate(long seed, int mostChannels, Set<Feature> features) {
+        return generate(seed, mostChannels, features, false);
+    }
+
+    /** A connector in which every kind of channel, expressions of several arguments and items of every type can meet. */
+    public static Connector generateMixed(long seed) {
+        return generate(seed, 7, EnumSet.allOf(Feature.class), true);
+    }
+
+    private static Connector generate(long seed, int mostChannels, Set<Feature> features, boolean mixed) {
         Random random = new Random(Values.mix(seed));
         int attempts = random.nextInt(20) == 0 ? 1 : ATTEMPTS;
         while (true) {
-            Connector connector = new RandomConnectors(random, features).build(1 + random.nextInt(mostChannels));
+            Connector connector = new RandomConnectors(random, features, mixed).build(1 + random.nextInt(mostChannels));
             if (--attempts == 0 || lively(connector)) {
                 return connector;
             }
@@ -89,7 +118,11 @@ public final class RandomConnectors {
     private Connector build(int channels) {
         for (int count = 0; count < channels; count++) {
             latestInput = 0;
-            addChannel();
+            if (mixed && random.nextInt(5) < 2) {
+                addMixedChannel();
+            } else {
+                addChannel();
+            }
         }
         List<String> puts = nodes.subList(0, putPorts).stream()
                 .filter(node -> !unread.contains(node) || node.equals("in0"))
@@ -123,13 +156,29 @@ public final class RandomConnectors {
         }
     }
 
+    private void addMixedChannel() {
+        long millis = 1 + 40L * random.nextInt(3);
+        int places = 1 + random.nextInt(2);
+        switch (random.nextInt(10)) {
+            case 0 -> add(new Primitive.Delay(millis, places), 1, 1);
+            case 1 -> add(new Primitive.Join(pick(KEYS), millis, places, 2), 2, 2);
+            case 2 -> add(new Primitive.Jobs(pick(KEYS), millis, 2, places), 2, 3);
+            case 3, 4, 5 -> add(RandomRules.binary(pick(OPERATORS)), 2, 1);
+            case 6, 7 -> add(RandomRules.total(random, pick(OPERATORS)), 1, 1);
+            default -> add(new Primitive.Transformer(pick(CONVERSIONS)), 1, 1);
+        }
+    }
+
     private void addAutomaton() {
         if (random.nextBoolean()) {
             add(RandomRules.memory(random), 1, 1);
         } else {
             int inputs = 1 + random.nextInt(2);
             int outputs = random.nextInt(3);
-            add(new RandomRules(random, function()).arbitrary(inputs, outputs), inputs, outputs);
+            add(
+                    new RandomRules(random, function(), mixed ? pick(OPERATORS) : null).arbitrary(inputs, outputs),
+                    inputs,
+                    outputs);
         }
     }
 

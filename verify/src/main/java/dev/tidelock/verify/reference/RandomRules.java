@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes rule-based automata: familiar one-place memories, and arbitrary ones. */
 final class RandomRules {
@@ -21,10 +22,12 @@ final class RandomRules {
 
     private final Random random;
     private final String function;
+    private final @Nullable String operator;
     private final int cells;
 
-    /** {@code function} is an expression over {@code value} for terms to use. */
-    RandomRules(Random random, String function) {
+    /** {@code function} is an expression over {@code value} for terms to use, and {@code operator} one over {@code a} and {@code b}. */
+    RandomRules(Random random, String function, @Nullable String operator) {
+        this.operator = operator;
         this.random = random;
         this.function = function;
         cells = random.nextInt(3);
@@ -40,6 +43,28 @@ final class RandomRules {
         List<List<Rule>> kinds =
                 List.of(List.of(write, read), List.of(write, empty, shift), List.of(fill, empty, shift));
         return new Primitive.Rules(List.of(cell(random, 0)), kinds.get(random.nextInt(kinds.size())));
+    }
+
+    /** Gives what the operator makes of its two inputs. */
+    static Primitive.Rules binary(String operator) {
+        var result = new Assignment(0, apply(operator, new Term.Input(0), new Term.Input(1)));
+        return new Primitive.Rules(List.of(), List.of(new Rule(List.of(0, 1), List.of(result), List.of(), List.of())));
+    }
+
+    /** A running total, which is read by itself or given with each item. */
+    static Primitive.Rules total(Random random, String operator) {
+        var sum = List.of(new Assignment(0, apply(operator, CELL, new Term.Input(0))));
+        return new Primitive.Rules(
+                List.of(new Primitive.Cell("total", constant(random))),
+                random.nextBoolean()
+                        ? List.of(new Rule(List.of(0), sum, List.of(), sum))
+                        : List.of(
+                                new Rule(List.of(0), List.of(), List.of(), sum),
+                                new Rule(List.of(), GIVE, List.of(), List.of())));
+    }
+
+    private static Term apply(String operator, Term left, Term right) {
+        return new Term.Cel(operator, List.of("a", "b"), List.of(left, right));
     }
 
     private static Primitive.Cell cell(Random random, int index) {
@@ -89,6 +114,9 @@ final class RandomRules {
 
     private Term term(List<Integer> reads) {
         int kind = random.nextInt(10);
+        if (kind == 1 && operator != null) {
+            return apply(operator, term(reads), term(reads));
+        }
         if (kind == 0) {
             return new Term.Cel(function, List.of("value"), List.of(term(reads)));
         }

@@ -80,6 +80,9 @@ final class Fates {
                                 .count()
                         == 1
                 && IntStream.range(0, wiring.nodeCount()).allMatch(node -> wiring.writers(node).length <= 1)
+                && IntStream.range(0, wiring.channelCount())
+                        .filter(channel -> Values.regroups(wiring.primitive(channel)))
+                        .allMatch(channel -> isSeenDirectly(wiring, channel))
                 && !wiring.has(primitive -> primitive instanceof Primitive.Fifo fifo
                         && !fifo.initial().isEmpty())
                 && clients.stream()
@@ -87,6 +90,22 @@ final class Fates {
                         .flatMap(client -> client.live.stream())
                         .flatMap(put -> put.items.stream())
                         .allMatch(item -> item.ledger().unique() && Values.key(item.value()) != MISSING);
+    }
+
+    /** A priority merger before it gives items a second way in. A buffer behind it lets them leave before they are taken. */
+    private static boolean isSeenDirectly(Wiring wiring, int channel) {
+        BitSet before = new BitSet();
+        IntStream.of(wiring.inputs(channel))
+                .forEach(input -> before.or(wiring.upstream(wiring.node(input), _ -> true)));
+        BitSet behind = new BitSet();
+        IntStream.of(wiring.outputs(channel))
+                .forEach(output -> behind.or(wiring.downstream(wiring.node(output), _ -> true)));
+        return IntStream.range(0, wiring.channelCount())
+                .noneMatch(other -> wiring.primitive(other) instanceof Primitive.PriorityMerger
+                        ? before.get(wiring.node(wiring.outputs(other)[0]))
+                        : other != channel
+                                && wiring.isBuffer(other)
+                                && behind.get(wiring.node(wiring.inputs(other)[0])));
     }
 
     /** The entry has come or gone. */
