@@ -20,7 +20,7 @@ Only this option was built. The others were judged by reasoning.
 ## What follows
 
 - The leader pins nothing. A chunk is no longer awaited when no server offers it, and a majority of the shard's copies, not counting this one, say that they lack it.
-  The shard is then done with it, or has lost it. A copy that has yet to replay its log does not answer.
+  The shard is then done with it, or has lost it. A copy that has yet to replay its log answers only for the chunks that it lists.
 - If a chunk can be neither fetched nor given up, the copy starts again with the leader's latest snapshot. What it has fetched stays pinned.
 - A copy that is short of space first deletes the chunks that the draft does not list. Otherwise a drained backlog could keep its successor out for good.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Neighbours say which term they remember, and the shard [goes beyond it](../lost-histories.md#terms). That also covers `adopt`, and a `recover` that only tells the catalog, which skipped no terms at all.
 
-**Tests.** `LostHistoryTest` and `faults/progress/recovered_cut_never_steps.py`. Every run of the engine simulator fails if a shard commits such a skip.
+**Tests.** `LostHistoryTest`, `faults/progress/recovered_cut_never_steps.py` and `adopted_cut_never_steps.py` beside it. Every run of the engine simulator fails if a shard commits such a skip.

@@ -172,4 +172,25 @@ class DataLossTest {
             assertThat(List.of(reader.take(), reader.take())).containsExactly("1", "2");
         }
     }
+
+    @Test
+    void lostChunksDoNotKeepARestartedLeaderFromItsMajority() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.deploy("long", "main(in, out) { fifo<100>(in, out) }", TestCluster.at("*", "a"));
+            cluster.deploy("small", Backups.QUEUE, TestCluster.at("*", "a"));
+            int shard = cluster.shardOf("long", "in").id();
+            Backups.put(cluster, "small", 1);
+            cluster.stop("c1");
+            var writer = new TestClient(cluster, "long", "in");
+            for (int item = 0; item < 60; item++) {
+                assertThat(writer.put("\"%500000d\"".formatted(item))).isEqualTo(TestClient.COMPLETED);
+            }
+            cluster.crash("a1", "b1");
+            cluster.wipe("b1");
+            Disk.LOCAL.delete(cluster.folder("a1").resolve("groups/shard-" + shard + "/data/chunks"));
+
+            cluster.start("a1", "b1", "c1");
+            assertThat(Backups.take(cluster, "small", 1)).isEqualTo("1");
+        }
+    }
 }

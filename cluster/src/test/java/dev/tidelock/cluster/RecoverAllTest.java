@@ -124,4 +124,17 @@ class RecoverAllTest {
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }
+
+    @Test
+    void aRepeatNamesAndMendsWhatAnEarlierCallLeft() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2", "d3")) {
+            cluster.deploy("yard", QUEUE, new PlacementRule("*", "d", "site", false));
+            int shard = cluster.shardOf("yard", "in").id();
+            cluster.crash("d1", "d2", "d3");
+            Backups.recover(cluster, shard, "a1");
+
+            assertThat(recoverAll(cluster).connectors()).containsExactly("yard");
+            put(cluster, "yard", 1);
+        }
+    }
 }

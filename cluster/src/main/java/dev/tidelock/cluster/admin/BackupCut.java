@@ -4,6 +4,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Restores;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -64,9 +65,13 @@ final class BackupCut {
 
     /** It also opens the connections, so that no shard is held while another's leader is sought. */
     private List<Captures.Leader> findLeaders() {
-        return calls.all(
-                freshView.get().shards().rows().keySet(),
+        Catalog catalog = freshView.get();
+        List<Captures.Leader> found = calls.all(
+                catalog.shards().rows().keySet(),
                 shard -> leaders.call(shard, Captures.FIND, new Captures.Order("", shard, 0), PATIENCE));
+        // The catalog's leader answers this only once it has looked for a rollback.
+        calls.call(found.getFirst().server(), Controller.CONFIRM, catalog.version(), PATIENCE);
+        return found;
     }
 
     private Backup.Reply attempt(List<Captures.Leader> found) {

@@ -119,8 +119,9 @@ final class Census {
         long waiting = shards.values().stream()
                 .filter(shard -> shard.waitingFor() != null)
                 .count();
-        long leaderless =
-                shards.values().stream().filter(shard -> shard.leader() == null).count();
+        long unavailable = shards.values().stream()
+                .filter(shard -> shard.leader() == null || awaitsChunks(shard))
+                .count();
         return new Status.Reply(
                 self,
                 catalog.level(),
@@ -129,7 +130,7 @@ final class Census {
                         .map(this::status)
                         .toList(),
                 unmade + (int) waiting,
-                unmade + (int) leaderless,
+                unmade + (int) unavailable,
                 Objects.requireNonNull(shards.get(Shard.CATALOG)),
                 catalog.dataShards().stream()
                         .map(shard -> shards.get(shard.id()))
@@ -138,6 +139,17 @@ final class Census {
                         .map(deployment -> status(deployment, everyFragment))
                         .toList(),
                 unconfirmed);
+    }
+
+    /** Whether its leader has no majority until a copy has fetched a backlog. */
+    private boolean awaitsChunks(Status.ShardStatus shard) {
+        List<CopyReport> answers = shard.copies().stream()
+                .map(copies(shard.id())::get)
+                .filter(Objects::nonNull)
+                .toList();
+        long gathering = answers.stream().filter(CopyReport::gathering).count();
+        return gathering > 0
+                && 2 * (answers.size() - gathering) <= shard.copies().size();
     }
 
     Catalog catalog() {

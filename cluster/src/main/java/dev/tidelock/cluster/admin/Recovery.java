@@ -1,11 +1,14 @@
 package dev.tidelock.cluster.admin;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.Follower;
@@ -18,9 +21,9 @@ import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Regrouping;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,7 @@ final class Recovery {
                 ? needed(census, census.catalog().shards().stream())
                 : List.of(named(census, id, from));
         if (plans.isEmpty()) {
-            return new Membership.Recovered(null, List.of(), List.of(), "No shard needs to be recovered.");
+            return finish(request, List.of());
         }
         String risk =
                 plans.stream().map(RecoveryPlan::risk).collect(Collectors.joining("\n")) + Membership.Recover.CONFIRM;
@@ -69,8 +72,13 @@ final class Recovery {
             plans = needed(census, census.catalog().dataShards().stream());
         }
         done.addAll(calls.all(plans, this::carryOut));
-        Membership.Recovered reply = reply(from, done);
-        if (request.all()) {
+        return finish(request, done);
+    }
+
+    /** It also finishes earlier calls, whose server may have died once their shards ran. */
+    private Membership.Recovered finish(Membership.Recover request, List<RecoveryPlan> done) {
+        Membership.Recovered reply = reply(request.server(), done);
+        if (request.all() && !reply.connectors().isEmpty()) {
             leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(reply.connectors()), MEND_PATIENCE);
         }
         return reply;
@@ -139,23 +147,41 @@ final class Recovery {
 
     private Membership.Recovered reply(@Nullable String from, List<RecoveryPlan> done) {
         List<Integer> shards = done.stream().map(RecoveryPlan::shard).toList();
-        List<String> connectors = view.get().deployments().stream()
-                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
-                .filter(deployment -> Stream.concat(
-                                Stream.of(deployment.layout()), Stream.ofNullable(deployment.other()))
-                        .anyMatch(layout -> !Collections.disjoint(layout.shards(), shards)))
-                .map(Deployment::name)
-                .toList();
-        String message = done.stream().map(RecoveryPlan::outcome).collect(Collectors.joining("\n"));
-        if (!connectors.isEmpty()) {
-            message +=
-                    "\nThese connectors may have lost items, or may give some again: " + String.join(", ", connectors);
+        Catalog catalog = view.get();
+        History history = catalog.history();
+        Set<String> now = connectors(catalog, (_, shard) -> shards.contains(shard));
+        Set<String> earlier = Sets.difference(
+                connectors(
+                        catalog,
+                        (name, shard) -> history.recoveredAt(shard)
+                                > catalog.deployments().stamp(name)),
+                now);
+        List<String> connectors = List.copyOf(Sets.union(now, earlier));
+        String message = done.isEmpty()
+                ? "No shard needs to be recovered."
+                : done.stream().map(RecoveryPlan::outcome).collect(Collectors.joining("\n"));
+        if (!now.isEmpty()) {
+            message += "\nThese connectors may have lost items, or may give some again: " + String.join(", ", now);
+        }
+        if (!earlier.isEmpty()) {
+            message += "\nAn earlier recovery may have cost these connectors items: " + String.join(", ", earlier);
         }
         for (int shard : shards.contains(Shard.CATALOG) ? unlistedShards() : List.<Integer>of()) {
             message += "\nThe catalog has forgotten shard " + shard
                     + " and its connectors. Its files are kept for a later catalog.";
         }
         return new Membership.Recovered(from, shards, connectors, message);
+    }
+
+    /** Those with a part on a shard that passes the test. */
+    private static Set<String> connectors(Catalog catalog, BiPredicate<String, Integer> test) {
+        return catalog.connectors().stream()
+                .map(catalog::requireDeployed)
+                .filter(row -> Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other()))
+                        .flatMap(layout -> layout.shards().stream())
+                        .anyMatch(shard -> test.test(row.name(), shard)))
+                .map(Deployment::name)
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     private List<Integer> unlistedShards() {

@@ -91,7 +91,7 @@ public final class Controller implements Copy.CatalogDuty {
             new Method<>("upgrade", Upgrade.class, Upgrade.Reply.class);
 
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
-    static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
+    public static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
 
     /** Records that a shard has been forced to go on with its survivors, and answers with a version that has that. */
     public static final Method<Regrouping.Force, Long> FORCED =

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Fetches the chunks that one copy lacks: those that its state lists, after a move or damage, and those of a snapshot that it
  * is about to take over. The files are its only record of progress, so it resumes after any restart. The copy counts as behind.
  *
- * <p>One virtual thread {@linkplain #run runs} it. The other methods never block.
+ * <p>One virtual thread {@linkplain #run runs} it. Of the other methods, only {@link #absent} may block.
  */
 final class ChunkRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkRepair.class);
@@ -84,9 +84,16 @@ final class ChunkRepair {
         return othersBehind;
     }
 
-    /** False while it has yet to replay its log, unless that is too old to be continued. */
-    boolean knowsWhatItLacks() {
-        return !findings().equals(Findings.NONE) || awaited() > 0;
+    /**
+     * Those of these that it lacks, and that its log will not give it. A log gives no chunk that an earlier state lists, and none at
+     * all once it is replayed or too old to be continued.
+     */
+    List<HashCode> absent(List<HashCode> hashes) {
+        if (!findings().equals(Findings.NONE) || awaited() > 0) {
+            return chunks.files().missing(hashes);
+        }
+        Set<HashCode> listed = Sets.union(chunks.restored(), copy.machine().chunks());
+        return chunks.files().missing(hashes.stream().filter(listed::contains).toList());
     }
 
     /** How many chunks a snapshot from the leader is waiting for. */
@@ -166,6 +173,7 @@ final class ChunkRepair {
                 missing.size(),
                 Set.copyOf(lost),
                 hadCaughtUp || missing.size() == lost.size());
+        chunks.noteReplayed();
         othersBehind = listed.isEmpty() || copy.host() == null
                 ? List.of()
                 : transfers.behind(copy.shard(), copy.group().status().members());

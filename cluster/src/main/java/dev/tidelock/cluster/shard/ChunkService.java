@@ -83,13 +83,9 @@ final class ChunkService {
         }));
     }
 
-    /** Fails unless the shard's copy can tell. */
+    /** See {@link ChunkRepair#absent}. */
     Listing absent(Listing asked) {
-        Copy copy = copies.require(asked.shard());
-        if (!copy.repair().knowsWhatItLacks()) {
-            throw Waiting.unavailable("its log may yet give those chunks");
-        }
-        return Listing.of(asked.shard(), copy.chunks().files().missing(asked.hashes()));
+        return Listing.of(asked.shard(), copies.require(asked.shard()).repair().absent(asked.hashes()));
     }
 
     /** The request is a {@link Place}, and the answer the content of the piece there. */

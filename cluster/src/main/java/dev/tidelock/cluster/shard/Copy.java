@@ -444,7 +444,8 @@ public final class Copy implements LocalCopy {
                 lagging,
                 status.logBytes(),
                 stop,
-                broken ? "a new leader, since the engine failed" : waitingFor);
+                broken ? "a new leader, since the engine failed" : waitingFor,
+                repair.awaited() > 0);
     }
 
     /** Only a leader calls a chunk lost, since a follower may still list one that the others are done with. */

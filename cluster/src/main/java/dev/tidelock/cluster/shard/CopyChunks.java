@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -56,6 +57,7 @@ final class CopyChunks implements ChunkSink {
     private final AtomicLong restores = new AtomicLong();
     private final Semaphore news = new Semaphore(0);
     private volatile @Nullable Chunks files;
+    private volatile Set<HashCode> restored = Set.of();
 
     CopyChunks(Remote remote, Gatherer gatherer) {
         this.remote = remote;
@@ -72,9 +74,19 @@ final class CopyChunks implements ChunkSink {
     }
 
     /** The state has been replaced by one that lists chunks. */
-    void noteRestore() {
+    void noteRestore(Set<HashCode> listed) {
+        restored = listed;
         restores.incrementAndGet();
         wakeRepair();
+    }
+
+    /** What the last restored snapshot lists, until {@link #noteReplayed}. */
+    Set<HashCode> restored() {
+        return restored;
+    }
+
+    void noteReplayed() {
+        restored = Set.of();
     }
 
     long restores() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagging on the leader, the members that have not caught up
  * @param stop why it waits for an operator; null if it does not
  * @param waitingFor why the copy takes no full part, in words that follow "waiting for"
+ * @param gathering whether it acknowledges nothing until it has fetched a snapshot's chunks
  */
 public record CopyReport(
         int shard,
@@ -21,7 +22,8 @@ public record CopyReport(
         List<String> lagging,
         long logBytes,
         @Nullable Stop stop,
-        @Nullable String waitingFor) {
+        @Nullable String waitingFor,
+        boolean gathering) {
     /** What {@code recover} would end. */
     public enum Stop {
         /** No copy is known to have all the group's records. */
@@ -45,11 +47,11 @@ public record CopyReport(
 
     /** For a copy that is not running. */
     static CopyReport idle(int shard, String waitingFor) {
-        return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, null, waitingFor);
+        return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, null, waitingFor, false);
     }
 
     /** What is left of this report once the server has stopped making them. */
     CopyReport stalled() {
-        return new CopyReport(shard, false, used, term, members, List.of(), logBytes, stop, "the disk");
+        return new CopyReport(shard, false, used, term, members, List.of(), logBytes, stop, "the disk", gathering);
     }
 }

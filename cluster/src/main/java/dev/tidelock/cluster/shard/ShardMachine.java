@@ -277,8 +277,9 @@ final class ShardMachine implements StateMachine {
         backlog.clear();
         load = new Load();
         state = CommittedState.restore(snapshot, spillSpace, chunks);
-        if (!state.chunks().isEmpty()) {
-            chunks.noteRestore();
+        Set<HashCode> listed = hashes(state.chunks());
+        if (!listed.isEmpty()) {
+            chunks.noteRestore(listed);
         }
         installs = state.installs();
     }

@@ -3,12 +3,16 @@ package dev.tidelock.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.slow.Symptom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +38,7 @@ class CensusTest {
 
     @Test
     void onlyAnOperatorChoosesBetweenHistories() {
-        var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null);
+        var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false);
         var survey = new Queries.Survey(
                 List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         var census = new Census(
@@ -68,6 +72,37 @@ class CensusTest {
                 .containsExactly("active", "active", "slow");
     }
 
+    @Test
+    void aShardWhoseMajorityNeedsACopyThatFetchesChunksIsUnavailable() {
+        Catalog catalog = Catalogs.edited(Catalogs.crowd(4), edit -> {
+            edit.put(Shard.of(Shard.CATALOG, "a", false, null, OLD));
+            edit.put(SHARD);
+        });
+        Map<String, Queries.Survey> surveys = new HashMap<>(Map.of(
+                "s0",
+                survey(true, NEW, 100),
+                "s1",
+                survey(false, NEW, 100),
+                "s3",
+                survey(new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 0, null, null, true))));
+        int before = new Census(catalog, surveys)
+                .status("s0", List.of(), false, false)
+                .unavailable();
+        surveys.remove("s1");
+        assertThat(new Census(catalog, surveys)
+                        .status("s0", List.of(), false, false)
+                        .unavailable())
+                .isEqualTo(before + 1);
+    }
+
+    @Test
+    void aReportOfAnEarlierReleaseGathersNothing() {
+        String json = "{'shard':1,'leading':true,'used':true,'term':2,'members':[],'lagging':[],'logBytes':0}";
+        assertThat(Codec.read(ByteString.copyFromUtf8(json.replace('\'', '"')), CopyReport.class)
+                        .gathering())
+                .isFalse();
+    }
+
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
         var none =
                 new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
@@ -82,7 +117,10 @@ class CensusTest {
     }
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
-        var copy = new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null);
+        return survey(new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null, false));
+    }
+
+    private static Queries.Survey survey(CopyReport copy) {
         return new Queries.Survey(
                 List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
     }

@@ -1,5 +1,7 @@
 package dev.tidelock.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.tidelock.replication.GroupStatus.Stop;
 import java.util.Collection;
@@ -158,6 +160,16 @@ final class Census {
                 || (noneIntact
                         && putBack.values().stream()
                                 .anyMatch(answer -> answer.history().isConfirmed()));
+    }
+
+    /**
+     * Whether this copy knows of a commit that no log has, and waits only for former members which run no copy. The logs that name
+     * them are then too old to say so.
+     */
+    boolean waitsInVain() {
+        return silent(expected).isEmpty()
+                && absent.containsAll(missing())
+                && !reaches(requireNonNull(heard.get(self)).history().committed());
     }
 
     boolean reaches(Position position) {

@@ -171,6 +171,8 @@ final class Gate {
             host.setAside("it is not of the history that the other copies have");
         } else if (census.missing().isEmpty()) {
             conclude(census);
+        } else if (census.waitsInVain()) {
+            stop = Stop.BEHIND;
         }
     }
 

@@ -120,7 +120,10 @@ class SealedOutcomesTest {
                         super.read(chunk, loaded, failed);
                     }
                 };
-        Stream.of("a", "b", "c").forEach(port -> ITEMS.forEach(disk.cluster.open(port)::put));
+        List<Service> writers = Stream.of("a", "b", "c").map(disk.cluster::open).toList();
+        for (Value item : ITEMS) {
+            writers.forEach(writer -> writer.put(Value.json("[%d,%s]".formatted(writers.indexOf(writer), item))));
+        }
         disk.run(500);
         Service first = takeAll(disk.cluster.open("out"));
         disk.run(1000);
@@ -129,7 +132,7 @@ class SealedOutcomesTest {
         Service again = takeAll(disk.cluster.open("out"));
         disk.run(2000);
         assertThat(again.taken).hasSameSizeAs(ITEMS).isEqualTo(first.taken);
-        assertThat(reads).hasValueLessThan(ITEMS.size() / 4);
+        assertThat(reads).hasValueLessThan(ITEMS.size() / 2);
     }
 
     private static SmallChunks hoard(String definition) {

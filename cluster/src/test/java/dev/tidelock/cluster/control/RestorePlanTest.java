@@ -1,0 +1,37 @@
+package dev.tidelock.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.rpc.Codec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RestorePlanTest {
+    private static final long HEAP_BYTES = 512 << 20;
+
+    @Test
+    void aTwinHasRoomForWhatARunningServerMayHold() {
+        long limitBytes =
+                new MemoryPlan(HEAP_BYTES).shardShare(1, 0, HEAP_BYTES).bytes();
+        assertThatCode(() -> place(limitBytes)).doesNotThrowAnyException();
+        assertThatCode(() -> place(HEAP_BYTES)).hasMessageContaining("larger heaps");
+    }
+
+    private static void place(long itemBytes) {
+        Catalog catalog =
+                Catalogs.edited(Catalogs.crowd(1), edit -> edit.put(Shard.of(1, "a", false, "s0", List.of("s0"))));
+        var source = new Restore.Source(new Backup.Capture(1, "s0", 1, true, itemBytes), 0);
+        var request = new Restore("id", Restores.FORMATS, Map.of(), List.of(source));
+        var backup = new BackupCatalog(Codec.write(new CatalogMachine.Entry(catalog, Map.of())), Map.of());
+        new RestorePlan(request, backup, catalog, LiveServers.EVERYONE).place(new Edit(catalog), HEAP_BYTES);
+    }
+}

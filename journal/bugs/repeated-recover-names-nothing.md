@@ -1,0 +1,11 @@
+# A repeated `recover` named and mended nothing
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** The server that carried out `recover --all` died once the lost shard ran again. The repeat said only that no shard needed it. The emptied queue was not named, and did not work.
+
+**Cause.** The command named and mended only the connectors of the shards that this very call had restarted.
+
+**Fix.** It also takes those that have not changed since the catalog last recorded a recovery of one of their shards.
+
+**Tests.** `RecoverAllTest.aRepeatNamesAndMendsWhatAnEarlierCallLeft` and `faults/operations/repeated_recover_names_nothing.py`.
