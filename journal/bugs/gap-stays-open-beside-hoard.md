@@ -18,7 +18,6 @@ showed that this can happen, so it was mended. The script failed as before.
 
 **That fix.** A request that later ones of its lane wait for needs only room in the pool, if its connector has under an eighth of that.
 
-**Not chosen.** Letting every such request in would let one connector's clients close the pool to others. So a connector that has over an eighth of the pool behind a gap
-can still wait until the pool grows again.
+**Not chosen.** Letting every such request in would let one connector's clients close the pool to others. A [reserve](gap-shuts-out-missing-put.md) later replaced this rule.
 
 **Its test.** `MemoryTest.aPutThatFillsAGapGetsInBesideAnotherConnectorsHoard`.

@@ -8,6 +8,4 @@
 
 **Fix.** Both listeners share one limit, which follows from the heap and the open files. At the limit the HTTP connection that has been idle longest makes room, so a leak shuts nobody out.
 
-**What stays.** gRPC connections are not closed for others, since the libraries keep idle ones as standbys. When they alone reach the limit, new clients go to another server.
-
 **Test.** `ConnectionsTest`.

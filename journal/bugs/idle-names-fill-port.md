@@ -14,7 +14,7 @@ may be trying the same name again. The withdrawal of an HTTP request, and a resu
 
 **Cost.** Such a close takes a round trip, and up to 1 s if no server answers. Record format 4 has one more kind of effect, for a name with several pins.
 
-**What stays.** A name stays, as one that has settled something does, if its `leave` is never sent or is lost: the program is killed, the leader fails just then, or a resuming opening is
+**What stays.** A name stays, [until its port is full](killed-names-fill-port.md), if its `leave` is never sent or is lost: the program is killed, the leader fails just then, or a resuming opening is
 called off after it reached the leader. So does that of a 0.2.0 library's session that keeps its outcomes or has reconnected.
 
 **Tests.** `GenerationsTest.anUnusedNameStaysUntilTheLastOfItsSessionsHasLeft` and `aReplacedSessionStaysOutWhenItsReplacementHasLeft`, and `SessionTest.aSessionThatIsClosedUnusedLeavesItsName`

@@ -57,6 +57,22 @@ class BlankClientsTest {
     }
 
     @Test
+    void theNameOfAKilledProgramMakesWayAtAFullPort() {
+        open("in", "alive", Opening.Kind.REPEATING_STREAM);
+        for (int number = 1; number < Limits.CLIENTS_PER_PORT; number++) {
+            open("in", "killed-" + number, Opening.Kind.REPEATING_STREAM).close();
+        }
+        run(LONG);
+        open("in", "early");
+        run(Duration.ofSeconds(9));
+
+        open("in", "new");
+        run(MOMENT);
+
+        assertThat(clients()).contains("alive", "new", "killed-2").doesNotContain("early", "killed-1");
+    }
+
+    @Test
     void aClientThatResumesKeepsItsPlace() {
         open("out", "reader");
         engine.open("c", "out", "reader", true, new Listener()).take(1, Session.NO_TIMEOUT);

@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One level of a search: the mode of a pending atom, or which origin fires and how. It is used again and again. */
@@ -19,6 +20,10 @@ public final class Decision {
 
     int atom;
 
+    /** If not null, it draws the order of the alternatives. */
+    @Nullable
+    SplittableRandom shuffle;
+
     private final Flow flow;
     private final Circuit circuit;
     private final Preferences preferences;
@@ -29,6 +34,7 @@ public final class Decision {
     private boolean amongOrigins;
     private int tries;
     private int firstWire;
+    private int rotation;
 
     /** The order in which alternatives are tried. Without outlets, a router's outputs are tried as they are numbered. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -71,6 +77,7 @@ public final class Decision {
         need = servedNeed;
         cause = decisionCause;
         tries = 0;
+        rotation = shuffle == null ? 0 : shuffle.nextInt(1 << 24);
     }
 
     /** Moves on, and returns the mode to give to {@link #atom}, or none if all have been tried. */
@@ -83,7 +90,7 @@ public final class Decision {
             mode = Circuit.NONE;
         }
         while (mode == Circuit.NONE && amongOrigins && !untried.isEmpty()) {
-            int best = oldestOrigin();
+            int best = shuffle == null ? oldestOrigin() : shuffle.nextInt(untried.size());
             atom = remove(untried, best);
             tries = remove(choices, best);
             mode = tries == 0 ? nextMode() : tries++;
@@ -111,7 +118,7 @@ public final class Decision {
         RuleTable.Row[] rows = circuit.rules(atom).rows;
         int baseRule = flow.base == null ? Colouring.IDLE : flow.base.mode[atom];
         while (tries < rows.length) {
-            int rule = (preferences.firstRule()[atom] + tries++) % rows.length;
+            int rule = (preferences.firstRule()[atom] + rotation + tries++) % rows.length;
             if ((!amongOrigins || rows[rule].originates)
                     && (baseRule == Colouring.IDLE || rows[rule].covers(rows[baseRule]))) {
                 return rule;
@@ -124,12 +131,12 @@ public final class Decision {
         Outlets outlets = preferences.outlets();
         if (outlets == null) {
             int outputs = circuit.firstWire[atom + 1] - circuit.firstOutput[atom];
-            int offset = Math.max(0, firstWire - circuit.firstOutput[atom]);
+            int offset = firstWire == Circuit.NONE ? rotation : Math.max(0, firstWire - circuit.firstOutput[atom]);
             return attempt < outputs ? circuit.firstOutput[atom] + (offset + attempt) % outputs : Circuit.NONE;
         }
         if (attempt == 0) {
             flow.colouring.reads.add(atom);
-            int best = outlets.first(atom);
+            int best = shuffle == null ? outlets.first(atom) : anyWire(outlets);
             firstWire = firstWire == Circuit.NONE ? best : firstWire;
             return firstWire;
         }
@@ -137,6 +144,13 @@ public final class Decision {
             outlets.addOthers(atom, firstWire, untried);
         }
         return untried.isEmpty() ? Circuit.NONE : remove(untried, oldestWire(outlets));
+    }
+
+    private int anyWire(Outlets outlets) {
+        outlets.addOthers(atom, Circuit.NONE, untried);
+        int wire = untried.isEmpty() ? Circuit.NONE : untried.get(rotation % untried.size());
+        untried.clear();
+        return wire;
     }
 
     private int oldestOrigin() {

@@ -106,7 +106,7 @@ final class Explainer implements View {
                         .distinct()
                         .toList();
             }
-            if (!supposeWhatWasMissing(missing)) {
+            if (!supposeWhatWasMissing(missing) || search.gaveUp()) {
                 return Stream.concat(missing.stream().map(this::obstacle), Stream.of(structure(deadEnd())))
                         .toList();
             }

@@ -3,6 +3,7 @@ package dev.tidelock.automaton.search;
 import dev.tidelock.automaton.Effort;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Search {
     /** Finding a step is NP-complete, and one writer must not hold up its region for ever. */
-    private static final int MAX_BACKJUMPS = 200_000;
+    private static final int MAX_BACKJUMPS = 250_000;
+
+    /** One hopeless choice can hide an easy step behind it. So after this many, a search from a seed starts over again and again, in shuffled orders. */
+    private static final int BACKJUMPS_IN_ORDER = 200_000;
+
+    private static final int BACKJUMPS_PER_SHUFFLE = 100;
 
     /** In a deep search each decision may blame most earlier ones. Past this many in all, they blame every earlier one. */
     private static final int MAX_BLAMED_LEVELS = 1 << 21;
@@ -24,6 +30,9 @@ public final class Search {
     private final List<Decision> decisions = new ArrayList<>();
     private final IntList seed = new IntList();
     private @Nullable Upstream upstream;
+    private @Nullable SplittableRandom shuffle;
+    private int seedMode = Circuit.NONE;
+    private boolean gaveUp;
     private int depth;
     private int backjumps;
     private long work;
@@ -49,6 +58,9 @@ public final class Search {
         }
         depth = 0;
         backjumps = 0;
+        gaveUp = false;
+        shuffle = null;
+        seedMode = Circuit.NONE;
         mayHaveStrays = false;
         writersAreSeeds = false;
     }
@@ -57,6 +69,7 @@ public final class Search {
     void restart(Colouring.Mark mark) {
         flow.undo(mark);
         depth = 0;
+        seedMode = Circuit.NONE;
     }
 
     /** A measure of the effort since this was last asked, which does not depend on the machine. */
@@ -68,7 +81,7 @@ public final class Search {
 
     /** Whether the last search ended for lack of time, and so proves nothing. */
     public boolean gaveUp() {
-        return backjumps > MAX_BACKJUMPS;
+        return gaveUp;
     }
 
     /** Whether an origin may have fired that has nothing to do with the rest of the candidate. */
@@ -94,6 +107,7 @@ public final class Search {
         writersAreSeeds = origin < flow.circuit.ends;
         push().forOrigins(seed, Circuit.NONE, Causes.NONE);
         takeFirstAlternative();
+        seedMode = depth == 1 ? colouring.mode[origin] : Circuit.NONE;
     }
 
     /** Goes on from the present candidate to those that add one of these idle origins to it, and then to all others. */
@@ -215,6 +229,7 @@ public final class Search {
         if (depth == decisions.size()) {
             decisions.add(new Decision(flow, preferences));
         }
+        decisions.get(depth).shuffle = shuffle;
         return decisions.get(depth++);
     }
 
@@ -241,7 +256,19 @@ public final class Search {
         backjumps++;
         work++;
         flow.effort.spend(depth);
-        for (; depth > 0 && !gaveUp(); depth--) {
+        gaveUp |= backjumps > MAX_BACKJUMPS;
+        if (backjumps > MAX_BACKJUMPS) {
+            return startNextWriter();
+        }
+        if (backjumps >= BACKJUMPS_IN_ORDER
+                && backjumps % BACKJUMPS_PER_SHUFFLE == 0
+                && seedMode != Circuit.NONE
+                && depth > 0) {
+            shuffle = new SplittableRandom(backjumps);
+            startOver();
+            return true;
+        }
+        for (; depth > 0; depth--) {
             if (!causes.blamed(depth)) {
                 continue;
             }
@@ -252,8 +279,8 @@ public final class Search {
             causes.blameUpTo(decision.blamesUpTo);
             int mode = decision.next();
             if (mode != Circuit.NONE) {
-                if (depth == 1 && writersAreSeeds) {
-                    backjumps = 0;
+                if (depth == 1 && seedMode != Circuit.NONE) {
+                    changeSeed(mode);
                 }
                 keepBlame(decision, causes);
                 flow.undo(decision.mark);
@@ -263,6 +290,31 @@ public final class Search {
             causes.blame(decision.cause);
         }
         return false;
+    }
+
+    private boolean startNextWriter() {
+        int mode = writersAreSeeds && seedMode != Circuit.NONE && depth > 0
+                ? decisions.getFirst().next()
+                : Circuit.NONE;
+        if (mode != Circuit.NONE) {
+            changeSeed(mode);
+            startOver();
+        }
+        return mode != Circuit.NONE;
+    }
+
+    private void changeSeed(int mode) {
+        seedMode = mode;
+        if (writersAreSeeds) {
+            backjumps = 0;
+            shuffle = null;
+        }
+    }
+
+    private void startOver() {
+        depth = 1;
+        flow.undo(decisions.getFirst().mark);
+        take(decisions.getFirst(), seedMode);
     }
 
     private void keepBlame(Decision decision, Causes causes) {

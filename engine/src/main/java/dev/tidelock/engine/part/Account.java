@@ -25,6 +25,7 @@ public final class Account {
     private final Map<Kind, Use> uses = new EnumMap<>(Kind.class);
     private final Use requests;
     private long tombstones;
+    private long reserveBytes;
     private boolean open = true;
 
     Account(Budget budget, PartStore store) {
@@ -51,12 +52,16 @@ public final class Account {
         return requests.allows(next ? 0 : requests.bytes);
     }
 
-    /**
-     * For a request that later ones of its lane already wait for. The pool may have shrunk since those came, and they would then keep it
-     * out for good. A part that holds much gets no such favour, so it cannot close the pool to others.
-     */
-    public boolean hasRoomToFillGap() {
-        return requests.bytes < requests.pool.limitBytes() / 8 && requests.pool.allows(0, 0, 0);
+    /** Whether the shard's {@linkplain Budget#awaitedPuts reserve} has room for a put. A part that holds much of it leaves some to others. */
+    public boolean hasRoomInReserve(long putBytes) {
+        return budget.awaitedPuts.allows(reserveBytes + putBytes, 0, putBytes);
+    }
+
+    public void countInReserve(long moreBytes) {
+        if (open) {
+            reserveBytes += moreBytes;
+            budget.awaitedPuts.add(moreBytes);
+        }
     }
 
     /** Requests of so many bytes surely {@linkplain #hasRoomToWait have room}. */
@@ -79,6 +84,7 @@ public final class Account {
     /** The part has dropped its items, and takes no more. */
     public void close() {
         countTombstones(-tombstones);
+        countInReserve(-reserveBytes);
         uses.values().forEach(Use::close);
         open = false;
         budget.accounts.remove(this);

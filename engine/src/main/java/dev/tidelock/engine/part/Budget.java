@@ -88,6 +88,9 @@ public final class Budget {
     /** All kinds together. */
     final Pool whole = new Pool(() -> this.limitBytes);
 
+    /** A reserve for puts that others wait for, and for which those others have left no room among the {@link Kind#REQUESTS}. */
+    final Pool awaitedPuts = new Pool(() -> Math.max(this.limitBytes / 16, 5L * Limits.VALUE_BYTES / 2));
+
     long tombstones;
 
     private final Map<Kind, Pool> pools = new EnumMap<>(Kind.class);

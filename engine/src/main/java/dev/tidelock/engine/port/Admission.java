@@ -40,10 +40,13 @@ final class Admission {
             session.answer(seq, ledger.outcome(seq), false);
         } else if (known == null && value != null && !lane.port.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
-        } else if (!hasRoom(lane, seq, value, timeoutNanos)) {
-            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for waiting requests");
-        } else {
+        } else if (hasRoom(lane, seq, value, timeoutNanos)) {
             lane.admit(session, seq, value, timeoutNanos);
+        } else if (value != null && isAwaited(lane, seq) && lane.part.account.hasRoomInReserve(value.size())) {
+            lane.admit(session, seq, value, timeoutNanos);
+            lane.waiting.countInReserve(seq);
+        } else {
+            session.reject(seq, Problem.TOO_MANY, "the shard has no memory left for waiting requests");
         }
     }
 
@@ -79,9 +82,13 @@ final class Admission {
     private static boolean hasRoom(ClientLane lane, long seq, @Nullable Value value, long timeoutNanos) {
         boolean next = seq == lane.ledger.nextSeq();
         return lane.part.account.hasRoomToWait(next)
-                || (next && lane.waiting.hasAnyAfter(seq) && lane.part.account.hasRoomToFillGap())
                 || (next && (value == null || value.size() <= SMALL_PUT_BYTES))
                 || !lane.waiting.needsRoom(seq, value == null && timeoutNanos == Session.NO_TIMEOUT);
+    }
+
+    /** Whether the requests that fill the shard may all wait for this put: it closes a gap, or its port has no other to offer. */
+    private static boolean isAwaited(ClientLane lane, long seq) {
+        return seq == lane.ledger.nextSeq() && (lane.waiting.hasAnyAfter(seq) || lane.port.first() == null);
     }
 
     static void recall(Ledger ledger, PortSession session, long seq) {

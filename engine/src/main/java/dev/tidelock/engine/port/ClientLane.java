@@ -350,6 +350,8 @@ public final class ClientLane extends Lane {
     void forgetIfBlank() {
         if (isBlank()) {
             sweep.schedule();
+        } else if (isUnused() && port.lane(id) == this) {
+            port.unused.add(this);
         }
     }
 
@@ -496,7 +498,7 @@ public final class ClientLane extends Lane {
         }
     }
 
-    private void erase() {
+    void erase() {
         kept.close();
         port.awaited.remove(this);
         timeouts.forgetRuns();
@@ -504,12 +506,15 @@ public final class ClientLane extends Lane {
     }
 
     private boolean isBlank() {
+        return isUnused() && !port.generations.isPinned(this);
+    }
+
+    boolean isUnused() {
         return position() == 1
                 && sessions.isEmpty()
                 && waiting.count() == 0
                 && !awaitsRound()
                 && !place.awaitsRepeat()
-                && !port.awaited.contains(this)
-                && !port.generations.isPinned(this);
+                && !port.awaited.contains(this);
     }
 }

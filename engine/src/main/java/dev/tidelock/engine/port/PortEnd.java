@@ -38,6 +38,7 @@ public final class PortEnd extends OwnEnd {
 
     final Generations generations;
     final EphemeralNames ephemeral = new EphemeralNames();
+    final UnusedNames unused = new UnusedNames();
 
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
@@ -130,6 +131,7 @@ public final class PortEnd extends OwnEnd {
     ClientLane laneOf(String client) {
         if (!clients.containsKey(client)) {
             ephemeral.makeRoom(this);
+            unused.makeRoom(this);
             if (whyClosedToNewClients() != null) {
                 return null;
             }
@@ -147,6 +149,7 @@ public final class PortEnd extends OwnEnd {
     void forget(ClientLane lane) {
         generations.keep(lane);
         ephemeral.remove(lane);
+        unused.remove(lane);
         lane.saveChanges();
         clients.remove(lane.ledger.client());
         lanes.remove(lane.id);

@@ -37,6 +37,9 @@ final class Request {
 
     Expiry expiry = Expiry.CANCELLED;
 
+    /** See {@link Waiting#countInReserve}. */
+    boolean inReserve;
+
     /** Those of its sessions that have asked only for a refusal. */
     private List<PortSession> cancellers = List.of();
 

@@ -110,6 +110,15 @@ public final class Waiting {
         closeGap();
     }
 
+    /** The put, which has just been added, found room only in the shard's reserve. */
+    void countInReserve(long seq) {
+        Request request = requests.get(seq);
+        if (request != null && request.value != null) {
+            request.inReserve = true;
+            part.account.countInReserve(request.value.size());
+        }
+    }
+
     /** Whether requests from this seq on would follow all the known ones with no gap, and need not be saved. */
     boolean mayAppend(long seq) {
         return !saved && seq == gap && seq == requests.end();
@@ -252,6 +261,9 @@ public final class Waiting {
             return 0;
         }
         Value value = request.value;
+        if (request.inReserve && value != null) {
+            part.account.countInReserve(-value.size());
+        }
         request.clear();
         port.waitingBytes -= value == null ? 0 : value.size();
         return REQUEST_BYTES + (value == null ? 0 : weight(value));

@@ -83,7 +83,7 @@ public final class Connections extends ChannelInboundHandlerAdapter {
     }
 
     /** An idle connection has no whole request, so closing it costs its client only a new one. This takes no lock. */
-    public void setIdle(Channel channel, boolean isIdle) {
+    public static void setIdle(Channel channel, boolean isIdle) {
         channel.attr(IDLE_SINCE_NANOS).set(isIdle ? System.nanoTime() : Pool.Evictable.NOT_STALLED);
     }
 

@@ -3,10 +3,14 @@ package dev.tidelock.server.grpc;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.memory.SharedPool;
+import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.api.Failure;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Counts one connection's HTTP/2 streams towards the pool of connections, on that connection's thread. One that is being served
  * has a <i>seat</i>. The others are <i>strays</i>: they were refused, have yet to say what they want, or have ended without their
  * client closing them. gRPC keeps all of such a stream. So a connection that may not grow, and has more than a few, is not read
- * until they have been reset.
+ * until they have been reset. One with no stream is idle, and makes way for other {@link Connections}.
  */
 final class ConnectionStreams extends ChannelDuplexHandler {
     /** The most that an open stream takes while it holds nothing. */
@@ -90,6 +94,7 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     ConnectionStreams(SharedPool connections, Channel channel) {
         this.claim = connections.new Claim();
         this.channel = channel;
+        Connections.setIdle(channel, true);
     }
 
     /** That of the stream whose headers are being read. */
@@ -107,6 +112,29 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     public void channelInactive(ChannelHandlerContext context) {
         context.fireChannelInactive();
         review();
+    }
+
+    /** It does not wait for the client's consent, as gRPC would. GOAWAY says that a call on its way has done nothing. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!event.equals(Connections.CROWDED)) {
+            context.fireUserEventTriggered(event);
+            return;
+        }
+        Http2ConnectionHandler handler = http2();
+        if (handler != null) {
+            if (handler.connection().numActiveStreams() > 0) {
+                return;
+            }
+            var _ = handler.goAway(
+                    channel.pipeline().context(handler),
+                    handler.connection().remote().lastStreamCreated(),
+                    Http2Error.NO_ERROR.code(),
+                    Unpooled.EMPTY_BUFFER,
+                    channel.newPromise());
+            channel.flush();
+        }
+        var _ = context.close();
     }
 
     /** The HTTP/2 handler asks for more by itself. */
@@ -195,7 +223,25 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     private @Nullable Http2ConnectionHandler http2() {
         if (http2 == null) {
             http2 = channel.pipeline().get(Http2ConnectionHandler.class);
+            if (http2 != null) {
+                watchIdleness(http2.connection());
+            }
         }
         return http2;
+    }
+
+    private void watchIdleness(Http2Connection connection) {
+        Connections.setIdle(channel, connection.numActiveStreams() == 0);
+        connection.addListener(new Http2ConnectionAdapter() {
+            @Override
+            public void onStreamActive(Http2Stream stream) {
+                Connections.setIdle(channel, false);
+            }
+
+            @Override
+            public void onStreamClosed(Http2Stream stream) {
+                Connections.setIdle(channel, connection.numActiveStreams() == 0);
+            }
+        });
     }
 }

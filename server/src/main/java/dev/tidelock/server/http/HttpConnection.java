@@ -45,7 +45,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     final Bulk bulk;
 
-    private final Connections connections;
     private final Routes routes;
     private final Requester requester;
     private final AdminApi admin;
@@ -59,7 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean midRequest;
 
     HttpConnection(Connections connections, Routes routes, Requester requester, AdminApi admin, Metrics metrics) {
-        this.connections = connections;
+
         bulk = new Bulk(connections, arrivals::size);
         this.routes = routes;
         this.requester = requester;
@@ -69,7 +68,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        connections.setIdle(context.channel(), true);
+        Connections.setIdle(context.channel(), true);
     }
 
     @Override
@@ -78,7 +77,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (part instanceof HttpRequest head) {
             arriving = new Arrival(head, routes, requester.thread(), () -> answerNext(context));
             arrivals.add(arriving);
-            connections.setIdle(context.channel(), false);
+            Connections.setIdle(context.channel(), false);
         }
         if (part instanceof HttpContent piece && arriving != null) {
             arriving.add(piece);
@@ -98,7 +97,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void makeWayIfMidRequest(ChannelHandlerContext context) {
         if (!arrivals.isEmpty() && hasNothingToAnswer()) {
             midRequest = true;
-            connections.setIdle(context.channel(), true);
+            Connections.setIdle(context.channel(), true);
         }
     }
 
@@ -123,7 +122,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (midRequest) {
             midRequest = false;
-            connections.setIdle(context.channel(), false);
+            Connections.setIdle(context.channel(), false);
         }
         answering = next.answer(requester);
         var _ = answering.whenCompleteAsync(
@@ -187,7 +186,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             requester.room().release();
             if (write.isSuccess()) {
                 answering = null;
-                connections.setIdle(context.channel(), arrivals.isEmpty());
+                Connections.setIdle(context.channel(), arrivals.isEmpty());
                 makeWayIfMidRequest(context);
                 answerNext(context);
             } else {

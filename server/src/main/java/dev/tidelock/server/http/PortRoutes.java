@@ -11,14 +11,15 @@ import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.client.proto.Takes;
 import dev.tidelock.cluster.memory.MemoryPlan;
-import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.model.Operation;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Requester;
 import dev.tidelock.server.ports.Forwarder;
+import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.GrantWatch;
 import java.security.SecureRandom;
@@ -52,6 +53,7 @@ final class PortRoutes {
             "forget", new Method(Call::forget));
 
     private final Forwarder forwarder;
+    private final HeldRequests held = new HeldRequests(MemoryPlan.OF_PROCESS.requests);
 
     private record Method(Function<Call, CompletableFuture<Reply>> body, List<String> fields) {
         Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {
@@ -77,30 +79,42 @@ final class PortRoutes {
     CompletableFuture<Reply> call(String name, ByteString body, AccessGrant pass, Requester asker) {
         Method method = Objects.requireNonNull(METHODS.get(name));
         var fields = new PortBody(body, method.fields());
-        String connector = fields.text("port").split("/", 2)[0];
-        Call call = new Call(forwarder, fields, pass, asker);
+
+        Call call = new Call(forwarder, fields, pass, asker, new CompletableFuture<>());
         int bytes = body.size() + fields.batchSize() * OPERATION_BYTES;
         if (bytes <= Arrival.FREE_BYTES) {
             return method.body().apply(call);
         }
-        // All that wait at a connector count as one holder, since they wait for the same readers.
-        SharedPool requests = MemoryPlan.OF_PROCESS.requests;
-        SharedPool.Claim room = requests.new Claim();
-        if (!room.tryHold(connector, requests.bytesOf(connector), bytes)) {
-            throw Failure.TOO_MANY.because(
-                    "this server holds too many requests for the connector; send it again later");
+        PortClient client = PortClient.admit(call.name().build(), pass.grants());
+        if (name.equals("put")) {
+            client.require(Operation.PUT);
+        } else if (name.equals("take")) {
+            client.require(Operation.TAKE);
         }
+        // Only a request that may be made can displace others, and only those of its method.
+        var room = new HeldRequests.Held(
+                client.address() + " " + name,
+                client.client(),
+                fields.number("seq", 0),
+                bytes,
+                () -> call.displaced().complete(true));
+        held.add(room);
         try {
             CompletableFuture<Reply> reply = method.body().apply(call);
-            var _ = reply.whenComplete((_, _) -> room.release());
+            var _ = reply.whenComplete((_, _) -> held.remove(room));
             return reply;
         } catch (RuntimeException e) {
-            room.release();
+            held.remove(room);
             throw e;
         }
     }
 
-    private record Call(Forwarder forwarder, PortBody body, AccessGrant pass, Requester asker) {
+    private record Call(
+            Forwarder forwarder,
+            PortBody body,
+            AccessGrant pass,
+            Requester asker,
+            CompletableFuture<Boolean> displaced) {
         CompletableFuture<Reply> put() {
             boolean opaque = body.has("valueBase64");
             if (opaque && body.has("value")) {
@@ -195,6 +209,10 @@ final class PortRoutes {
             long timeoutMillis = Math.min(body.number("timeoutMs", DEFAULT_TIMEOUT_MILLIS), Integer.MAX_VALUE);
             CompletableFuture<Response> answer =
                     forwarder.carry(request.build(), pass, Duration.ofMillis(timeoutMillis), asker);
+            var _ = displaced.thenRunAsync(
+                    () -> answer.completeExceptionally(Failure.UNAVAILABLE.because(
+                            "it waited behind an earlier request, and this server needed its room; send it again")),
+                    asker.thread());
             CompletableFuture<Response> granted = Cancellable.map(answer, this::ifStillGranted);
             Runnable endWatch = GrantWatch.start(pass, asker.thread(), refusal -> {
                 // Ending the reply withdraws the request. Ending only its way to the leader lets a saved one wait on.

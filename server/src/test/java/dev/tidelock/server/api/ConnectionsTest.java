@@ -26,10 +26,10 @@ class ConnectionsTest {
 
     @Test
     void theLongestIdleMakesRoom() {
-        connections.setIdle(first, true);
-        connections.setIdle(second, true);
-        connections.setIdle(first, false);
-        connections.setIdle(first, true);
+        Connections.setIdle(first, true);
+        Connections.setIdle(second, true);
+        Connections.setIdle(first, false);
+        Connections.setIdle(first, true);
 
         assertThat(connect().isOpen()).isTrue();
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
 import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.memory.SharedPool;
 import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Connections;
 import dev.tidelock.server.metrics.Metrics;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -82,6 +84,17 @@ class ConnectionStreamsTest {
         }
     }
 
+    @Test
+    void aConnectionWithNoStreamMakesWayForANewOne() throws Exception {
+        try (Socket _ = open(SESSION, 1)) {
+            served.acquire();
+            try (Socket _ = open(SESSION, 0);
+                    Socket _ = open(SESSION, 1)) {
+                assertThat(served.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+            }
+        }
+    }
+
     private Server start() throws IOException {
         var buffers = new CallBuffers(plan, new Metrics(List::of, () -> true));
         var builder = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -89,7 +102,7 @@ class ConnectionStreamsTest {
                 .workerEventLoopGroup(thread)
                 .channelFactory(() -> {
                     var listening = new NioServerSocketChannel();
-                    listening.pipeline().addLast(buffers);
+                    listening.pipeline().addLast(new Connections(new SharedPool(() -> 1 << 20), () -> 2), buffers);
                     return listening;
                 })
                 .directExecutor()

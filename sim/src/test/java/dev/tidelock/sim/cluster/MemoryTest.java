@@ -342,6 +342,25 @@ class MemoryTest {
         drain(cluster, "out", 10);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPutThatAHoardWaitsForGetsInThoughThePoolHasShrunk(int firstSeq) {
+        Lockstep cluster = limited("(in, partner) { syncdrain(in, partner) }", "");
+        Service writer = cluster.open("in");
+        Service partner = cluster.open("partner");
+        IntStream.rangeClosed(firstSeq, 400)
+                .forEach(seq -> writer.session.put(seq, bytes(100_000), Session.NO_TIMEOUT));
+        cluster.host(0).engine.admin().limitMemory(LIMIT / 2, 0);
+
+        writer.session.put(1, bytes(100_000), Session.NO_TIMEOUT);
+        cluster.run(100, () -> {
+            writer.session.done(writer.completions());
+            partner.keepOpen(1, bytes(MEBIBYTE));
+        });
+
+        assertThat(partner.completions()).isGreaterThan(20);
+    }
+
     @Test
     void waitingPutsOfManyWritersAreRejectedOnceTheyFillTheShard() {
         Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "");
