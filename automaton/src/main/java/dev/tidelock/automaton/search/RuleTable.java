@@ -4,6 +4,7 @@ import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Guard;
+import dev.tidelock.model.ItemCells;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
@@ -69,14 +70,12 @@ public final class RuleTable {
     /** The outputs that some rule makes from no input. */
     final BitSet originated = new BitSet();
 
-    /** The cells that some rule fills from an input, and those that some rule computes from their own content. */
-    private final BitSet filled = new BitSet();
-
-    private final BitSet accumulated = new BitSet();
+    private final BitSet itemCells;
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
     RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
         this.cells = cells;
+        itemCells = ItemCells.of(rules);
         feeds = new BitSet[outputs];
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
@@ -87,9 +86,9 @@ public final class RuleTable {
         return Objects.requireNonNull(expressions.get(term));
     }
 
-    /** Whether a cell only holds items that inputs bring. Any other is the atom's own state, which no put can replace. */
+    /** See {@link ItemCells}. */
     public boolean holdsItems(int cell) {
-        return filled.get(cell) && !accumulated.get(cell);
+        return itemCells.get(cell);
     }
 
     private Row row(Rule rule, int inputs) {
@@ -116,13 +115,7 @@ public final class RuleTable {
         BitSet replaced = new BitSet();
         for (Rule.Assignment update : rule.updates()) {
             BitSet read = new BitSet();
-            BitSet inputsRead = new BitSet();
-            scan(update.term(), inputsRead, read);
-            if (read.get(update.target())) {
-                accumulated.set(update.target());
-            } else if (!inputsRead.isEmpty()) {
-                filled.set(update.target());
-            }
+            scan(update.term(), new BitSet(), read);
             replaced.set(update.target(), !read.get(update.target()));
             usedCells.set(update.target());
             usedCells.or(read);

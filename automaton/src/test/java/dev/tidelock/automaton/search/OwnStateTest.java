@@ -2,6 +2,7 @@ package dev.tidelock.automaton.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Rule.Assignment;
@@ -30,6 +31,26 @@ class OwnStateTest {
 
         assertThat(rig.put("in", "2").fire()).isEqualTo("in total=2");
         assertThat(rig.fire()).isEqualTo("out=3 total=2");
+    }
+
+    @Test
+    void anItemIsNoOwnStateBehindAnotherCell() {
+        Term second = new Term.Memory(1);
+        Rule add = new Rule(List.of(0), List.of(), List.of(), List.of(new Assignment(0, SUM)));
+        Rule set = new Rule(List.of(0), List.of(), List.of(), List.of(new Assignment(0, new Term.Input(0))));
+        Rule start = new Rule(List.of(0), List.of(), List.of(new Guard.Equal(TOTAL, new Term.Empty())), set.updates());
+        Rule shift = new Rule(List.of(), List.of(), List.of(), List.of(new Assignment(1, TOTAL)));
+        Rule back = new Rule(List.of(), List.of(), List.of(), List.of(new Assignment(0, second)));
+
+        assertThat(holdItems(set, shift)).containsExactly(true, true);
+        assertThat(holdItems(start, add)).containsExactly(false, false);
+        assertThat(holdItems(set, add, shift)).containsExactly(false, false);
+        assertThat(holdItems(set, shift, back)).containsExactly(false, false);
+    }
+
+    private static List<Boolean> holdItems(Rule... rules) {
+        var table = new RuleTable(List.of(rules), 1, 0, new int[] {0, 1});
+        return List.of(table.holdsItems(0), table.holdsItems(1));
     }
 
     @Test

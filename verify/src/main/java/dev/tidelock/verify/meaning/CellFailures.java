@@ -3,6 +3,7 @@ package dev.tidelock.verify.meaning;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.Guard;
+import dev.tidelock.model.ItemCells;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
@@ -209,14 +210,8 @@ public final class CellFailures {
         cells.stream().filter(this::holdsItems).forEach(failing::add);
     }
 
-    /** Whether some rule fills the cell from an input, and none computes it from its own content. */
     private boolean holdsItems(Cell cell) {
-        List<Term> read = ((Primitive.Rules) wiring.primitive(cell.channel()))
-                .rules().stream()
-                        .flatMap(rule -> rule.updates().stream())
-                        .filter(update -> update.target() == cell.index())
-                        .flatMap(update -> RuleScope.parts(update.term()))
-                        .toList();
-        return read.stream().anyMatch(Term.Input.class::isInstance) && !read.contains(new Term.Memory(cell.index()));
+        return ItemCells.of(((Primitive.Rules) wiring.primitive(cell.channel())).rules())
+                .get(cell.index());
     }
 }

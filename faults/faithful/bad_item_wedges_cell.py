@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A failing expression never wedges a connector: an acknowledged item becomes a dead letter (docs/semantics.md).
+
+A text, "x", is put into a component's cell, and the transformer behind it doubles numbers. After a take has met it,
+1 is put, and a reader must get 2. `--shape shift` is a buffer of two cells, whose item moves from the first to the
+second. `--shape readwrite` is the library's, which takes its first item as it is. `--control` leaves the "x" out.
+"""
+
+from harness.cluster import Cluster, Verdict, options, run, say
+
+SHIFT = """shift(a?, b!) {
+  #RBA
+  {a} $x = null, $x' = a
+  {~a, ~b} $x != null, $y = null, $y' = $x, $x' = null
+  {b} $y != null, b = $y, $y' = null
+}"""
+SHAPES = {"shift": ("shift(in, m)", SHIFT), "readwrite": ('readwrite<"a + b">(m, in)', "import reo.readwrite;")}
+
+
+def case() -> Verdict:
+    args = options(shape=tuple(SHAPES), control=False)
+    store, parts = SHAPES[args.shape]
+    with Cluster(1, heap="256m") as c:
+        c.deploy("c", f'(in, out) {{ {store} transformer<"value * 2">(m, out) }}', parts=parts)
+        if not args.control:
+            c.put("c/in", "bad", 1, "x").check()
+        say("the first take:", c.take("c/out", "early", 1, timeoutMs=500))
+        put = c.put("c/in", "good", 1, 1, timeoutMs=2000)
+        take = c.take("c/out", "reader", 1, timeoutMs=3000)
+        dead = c.drain("c/dead-letter")[0]
+    return take.value == 2, f"the put of 1 was {put.outcome}, the take got {take}, and the dead letters are {dead}"
+
+
+run(case)
