@@ -11,9 +11,11 @@ from driver import PATIENCE_SECONDS, Driver
 from suite import Case, for_each_client
 from tidelock import _ports_pb2 as wire
 
+_FULL = wire.Error(code=wire.Error.TOO_MANY)
+
 
 class Stalled:
-    """Settles no put. It completes the first take, but only well past its timeout."""
+    """Has no room for puts, so they are sent again and again. It completes a take well past its timeout."""
 
     def __init__(self, puts: bool) -> None:
         self.cancelled = False
@@ -24,9 +26,11 @@ class Stalled:
         for request in requests:
             self.cancelled |= request.cancel or any(run.cancelled for run in request.puts)
             late = time.monotonic() > due and not self._opened.is_put_port
+            seqs = [run.first_seq for run in request.puts]
             yield wire.Response(
                 opened=self._opened if request.HasField("open") else None,
                 completed=[wire.Completed(first_seq=1, steps=[1], values=[b"7"])] if late else [],
+                not_completed=[wire.NotCompleted(seq=seq, rejected=_FULL) for seq in seqs],
                 done_saved=request.done,
             )
 
