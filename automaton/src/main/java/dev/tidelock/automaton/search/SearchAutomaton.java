@@ -366,10 +366,7 @@ final class SearchAutomaton implements Automaton {
         served.clear();
         for (int change = 0; change < candidate.changes(); change++) {
             int atom = candidate.drawnIn(change);
-            // An item on which an expression fails reaches no output, so none has had its turn.
-            if (atom != Circuit.NONE
-                    && circuit.kind[atom] != Kind.SINK
-                    && (circuit.kind[atom] != Kind.ROUTER || candidate.failure == null)) {
+            if (atom != Circuit.NONE && hasHadTurn(atom, step)) {
                 served.add(atom);
                 served.add(candidate.mode[atom]);
             }
@@ -378,6 +375,17 @@ final class SearchAutomaton implements Automaton {
         if (!step.isProposal()) {
             accept();
         }
+    }
+
+    /** An item on which an expression fails reaches no output, and its partners stay where they are. */
+    private boolean hasHadTurn(int atom, Step step) {
+        boolean failed = search.colouring.failure != null;
+        return switch (circuit.kind[atom]) {
+            case SINK -> false;
+            case ROUTER -> !failed;
+            case SOURCE -> !failed || atom == step.end(0);
+            default -> true;
+        };
     }
 
     @Override

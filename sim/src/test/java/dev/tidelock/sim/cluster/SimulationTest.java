@@ -82,6 +82,11 @@ class SimulationTest {
     }
 
     @Test
+    void aPutKeepsItsTurnWhenItsPartnerIsSetAside() {
+        assertThat(Seeds.run(Simulation::runMixed, 21558, 1).failures()).isEmpty();
+    }
+
+    @Test
     void promisesHoldWhereFragmentsFold() {
         Seeds seeds = Seeds.run(Simulation::runFolded, FIRST, SEEDS / 50);
 
