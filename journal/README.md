@@ -53,6 +53,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Marks tell histories apart](marks.md): equal terms and indexes need not be equal entries.
 - [A split buffer saves its credit, and neighbours prove a rollback](neighbours-as-evidence.md): telling an outage from a loss.
 - [Terms and step ids of a lost history](lost-histories.md): neighbours tell the first, and chance parts the second.
+- [The losses that remain](losses-that-remain.md): which cannot be told from a healthy run, and which were not built.
 - [A cluster that may have lost something stops and asks](stop-and-ask.md): no winner is picked without an operator.
 - [Evidence of a rollback names its recovery](evidence-names-its-recovery.md): which loss a command has accepted.
 - [Backups and restores](backups.md): one instant across all shards.

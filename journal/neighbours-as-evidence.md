@@ -28,8 +28,8 @@ So the credit is used only if a server of the reading shard is out of reach, or 
 - An order from `recover` to realign. It would have to outlive failovers at both ends. Asking the host whether the rollback is accepted needs no state.
 - Terms and log positions in each frame's header. That costs every frame, and is forgotten at a restart, which is when folders are put back.
 
-**What remains,** in [the limits](../docs/limits.md). Until any word comes, a rollback looks like an outage, in which the buffer must take puts. Those are delivered after `recover`, even past its capacity,
-unless the reading half is gone altogether. A rollback within the second of one revision shows only if items crossed in it.
+**What remains,** in [the limits](../docs/limits.md). Until any word comes, a rollback looks like an outage, in which the buffer must take puts. Those are delivered after `recover`, even past its capacity.
+A reading half that is gone altogether needs `recover --all`. A rollback within the second of one revision shows only if items crossed in it.
 
 **Cost.** One small effect at the writing half for each new credit, and for each active part one effect and one message to each neighbour a second.
 
@@ -51,6 +51,6 @@ back block by block, look new or restarted. The shard then goes on from its newe
 |---|---|
 | Nobody can notice the loss of steps that only those two disks had, if their connector lies within the shard. | No other server heard of them. A third would cost every step a wait for it. |
 | A shard serves while every server that knows better is out of reach. It stops once one of them speaks. | It looks like an outage, in which the shard must serve. After most of its copies have restarted, it first gives its neighbours' servers 2 s to connect, and 10 s to answer. |
-| A buffer takes puts for its free places until it hears that its reading end's shard was put back. They are delivered after `recover`, even past its capacity. If that shard has lost the connector altogether, they are lost with it, and `undeploy --force` counts them. | Until then it looks like an outage, in which the buffer must take puts. |
+| A buffer takes puts for its free places until it hears that its reading end's shard was put back. They are delivered after `recover`, even past its capacity. If that shard has lost the connector altogether, that takes `recover --all`. | Until then it looks like an outage, in which the buffer must take puts. |
 | If a restored catalog and a server's view have both changed a connector, `recover` keeps the catalog's change. | Two histories have no order. |
 | A change that is under way loses its clients' generations, saved requests and latest `done` marks, if a recovered catalog lacks the new definition. The log says so. | Only the definition says where they go. |
