@@ -6,6 +6,6 @@
 
 **Cause.** `status` counted only shards without a leader. This one keeps its leader, since the fetching copy answers heartbeats.
 
-**Fix.** Each copy reports whether it is fetching for a snapshot, and a shard whose majority needs such a copy counts too.
+**Fix.** Each copy reports whether it is fetching for a snapshot, and a shard whose majority needs such a copy counts too. `why` names that copy, and so waits a second for a silent server of the shards that it asked.
 
-**Tests.** `CensusTest` of the cluster and `faults/operations/gathering_shard_counts_as_available.py`.
+**Tests.** `BacklogCopyTest`, `CensusTest` of the cluster and `faults/operations/gathering_shard_counts_as_available.py`.

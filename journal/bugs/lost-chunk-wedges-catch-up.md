@@ -8,4 +8,6 @@
 
 **Fix.** A copy answers at once for the chunks that its snapshot or its state lists, since the rest of its log will not write those.
 
-**Tests.** `DataLossTest.lostChunksDoNotKeepARestartedLeaderFromItsMajority` and `faults/saved/lost_chunk_wedges_catch_up.py`.
+Reading showed a second way to the same stop: the leader serves, its file is damaged, and the third server is gone for good. `recover` saw a leader and did nothing. Now `status` names the file, and `recover` gives up the silent copy.
+
+**Tests.** `BacklogCopyTest`, `DataLossTest.lostChunksDoNotKeepARestartedLeaderFromItsMajority` and `faults/saved/lost_chunk_wedges_catch_up.py`.

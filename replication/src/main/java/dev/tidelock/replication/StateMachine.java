@@ -39,10 +39,11 @@ public interface StateMachine {
      * Begins to {@linkplain Chunks#put put} chunks that such a snapshot lists, which counts only once they are here. It runs
      * beside the apply thread, and must not block.
      *
+     * @param index of the last record in the snapshot
      * @return true once each is here or is past getting, and false to try again with the leader's latest snapshot. It is
      *     cancelled when they are no longer wanted.
      */
-    default CompletableFuture<Boolean> gather(List<HashCode> missing) {
+    default CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
         return CompletableFuture.completedFuture(false);
     }
 

@@ -86,7 +86,7 @@ final class Ledger implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing) {
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
         var request = new Gathering(missing, new CompletableFuture<>());
         gatherings.add(request);
         return request.done();

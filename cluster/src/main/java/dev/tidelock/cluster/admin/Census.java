@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +122,8 @@ final class Census {
                 .filter(shard -> shard.waitingFor() != null)
                 .count();
         long unavailable = shards.values().stream()
-                .filter(shard -> shard.leader() == null || awaitsChunks(shard))
+                .filter(shard ->
+                        shard.leader() == null || !awaitedGatherers(shard.id()).isEmpty())
                 .count();
         return new Status.Reply(
                 self,
@@ -139,17 +142,6 @@ final class Census {
                         .map(deployment -> status(deployment, everyFragment))
                         .toList(),
                 unconfirmed);
-    }
-
-    /** Whether its leader has no majority until a copy has fetched a backlog. */
-    private boolean awaitsChunks(Status.ShardStatus shard) {
-        List<CopyReport> answers = shard.copies().stream()
-                .map(copies(shard.id())::get)
-                .filter(Objects::nonNull)
-                .toList();
-        long gathering = answers.stream().filter(CopyReport::gathering).count();
-        return gathering > 0
-                && 2 * (answers.size() - gathering) <= shard.copies().size();
     }
 
     Catalog catalog() {
@@ -189,6 +181,28 @@ final class Census {
      */
     boolean hasOutdatedMembers(Shard shard) {
         return !shard.moving() && logsThatCount(shard).anyMatch(log -> !namesCopiesOf(shard, log));
+    }
+
+    /** The servers whose copies gather chunks, if the shard's leader can commit nothing without them. */
+    List<String> awaitedGatherers(int shard) {
+        return awaited(shard, CopyReport::gathering);
+    }
+
+    /** Whether its leader can commit nothing for want of a chunk that only a silent server may have. */
+    boolean awaitsSilentChunk(Shard shard) {
+        return !shard.copies().stream().allMatch(this::answered)
+                && !awaited(shard.id(), CopyReport::stuck).isEmpty();
+    }
+
+    private List<String> awaited(int shard, Predicate<CopyReport> heldUp) {
+        Map<String, CopyReport> copies = copies(shard);
+        List<String> voters =
+                leader(shard).map(copies::get).map(CopyReport::members).orElse(List.of());
+        List<String> held = voters.stream()
+                .filter(Maps.filterValues(copies, heldUp::test)::containsKey)
+                .toList();
+        long able = voters.stream().filter(copies::containsKey).count() - held.size();
+        return 2 * able > voters.size() ? List.of() : held;
     }
 
     /** Why a shard without a leader waits for an operator, as its copies say. */
@@ -299,7 +313,9 @@ final class Census {
                 needs.add("server " + server + ", which " + fault);
             }
         });
-        if (leader == null && faults.isEmpty() && !surveys.keySet().containsAll(shard.copies())) {
+        if ((leader == null || awaitsSilentChunk(shard))
+                && faults.isEmpty()
+                && !surveys.keySet().containsAll(shard.copies())) {
             needs.add("`recover --all`, if the servers that do not answer are gone for good");
         } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
             needs.add("`recover`, if this lasts, since a log of it is from when it had other copies");

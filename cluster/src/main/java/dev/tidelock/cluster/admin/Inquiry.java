@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,6 +41,7 @@ final class Inquiry {
     private final Deployment deployment;
     private final Layout layout;
     private final Map<String, Layout.BufferPlace> buffers = new HashMap<>();
+    private final Set<Integer> answered = new ConcurrentSkipListSet<>();
     private final Calls calls;
     private final LeaderCalls leaderCalls;
     private final Leaders leaders;
@@ -92,7 +94,8 @@ final class Inquiry {
                     .forEach(open::add);
         }
         Wording wording = wording(causes, reached);
-        List<Why.Cause> worded = new ArrayList<>(wording.of(port, causes));
+        List<Why.Cause> worded = new ArrayList<>(gatherings());
+        worded.addAll(wording.of(port, causes));
         if (!open.isEmpty()) {
             String text =
                     "there may be more causes, behind buffer " + open.getFirst().name();
@@ -100,6 +103,24 @@ final class Inquiry {
         }
         return new Why.Reply(
                 address, worded, BufferBacklogs.ofEnds(layout, wording.ends().all().stream()), unconfirmed);
+    }
+
+    /** An engine does not know that its shard can commit nothing. */
+    private List<Why.Cause> gatherings() {
+        Census census = Census.take(catalog, calls, serversOf(answered), false);
+        return answered.stream()
+                .flatMap(shard -> census.awaitedGatherers(shard).stream()
+                        .map(server -> new Why.Cause(
+                                "unreachable",
+                                "shard " + shard,
+                                server,
+                                "shard %d can save nothing until its copy on %s has fetched its backlogs, or another copy returns"
+                                        .formatted(shard, server))))
+                .toList();
+    }
+
+    private Set<String> serversOf(Set<Integer> shards) {
+        return shards.stream().flatMap(shard -> catalog.copies(shard).stream()).collect(Collectors.toSet());
     }
 
     /** Asks at the end's own shard, and then at each shard that sees more of its region. */
@@ -112,6 +133,7 @@ final class Inquiry {
             var question = new Queries.WhyOf(new Queries.PartOf(shard, layout.id()), end.place(), end.kind(), name);
             try {
                 Explanation answer = leaderCalls.call(shard, Queries.WHY, question, ASK_PATIENCE);
+                answered.add(shard);
                 known.removeIf(cause -> cause.kind() != Explanation.Kind.HALF_CUT_OFF);
                 known.addAll(answer.causes());
                 known.addAll(insideFold);
@@ -168,9 +190,7 @@ final class Inquiry {
                         reached.stream().map(end -> end.place().shard()))
                 .filter(shard -> !unreachable.contains(shard))
                 .collect(Collectors.toSet());
-        Set<String> doubted = unreachable.stream()
-                .flatMap(shard -> catalog.copies(shard).stream())
-                .collect(Collectors.toSet());
+        Set<String> doubted = serversOf(unreachable);
         return new Wording(
                 deployment,
                 catalog,

@@ -37,7 +37,9 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
     static boolean isNeeded(Shard shard, Census census) {
         Set<CopyReport.Stop> stops = census.stops(shard.id());
         long answering = shard.copies().stream().filter(census::answered).count();
-        if (2 * answering <= shard.copies().size() || census.hasOutdatedMembers(shard)) {
+        if (2 * answering <= shard.copies().size()
+                || census.hasOutdatedMembers(shard)
+                || census.awaitsSilentChunk(shard)) {
             return true;
         }
         return census.leader(shard.id()).isEmpty()
@@ -111,7 +113,7 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
                         .isPresent()) {
             return Way.RECORD;
         }
-        if (census.hasOutdatedMembers(shard)) {
+        if (census.hasOutdatedMembers(shard) || census.awaitsSilentChunk(shard)) {
             return Way.FORCE;
         }
         if (leader.isPresent()) {

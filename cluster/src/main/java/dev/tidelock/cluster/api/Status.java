@@ -11,7 +11,7 @@ public record Status(@Nullable String connector) {
      * @param answeredBy the id of that server
      * @param level of the formats in use
      * @param underReplicated shards with a copy that is missing or has not caught up
-     * @param unavailable shards with no leader
+     * @param unavailable shards that can commit nothing
      * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
      *     changed or undeployed without its knowing
      */

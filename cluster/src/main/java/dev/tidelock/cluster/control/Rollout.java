@@ -228,8 +228,9 @@ final class Rollout {
             calls.all(layout.shards(), shard -> fill(target(layout, shard), null, Portion.CLIENTS, before, clients));
             new RedirectedStreams(calls, leaders).await(before, layout);
         }
-        order(layout, Orders.THAW);
-        if (before != null) {
+        if (before == null) {
+            order(layout, Orders.THAW);
+        } else {
             awaitChunks(layout, before.shards(), layout.shards());
             order(before, Orders.REMOVE);
         }
@@ -281,10 +282,19 @@ final class Rollout {
     /**
      * New parts run as soon as they list their chunks, which their copies then fetch. The old parts may go only when this
      * returns, since theirs may be the only files until then.
+     *
+     * <p>A connector whose copy is given up stands still from then on, since a take would keep a chunk that nobody waits for.
+     * Any other runs, even if an earlier leader of the catalog paused it here.
      */
     private void awaitChunks(Layout layout, List<Integer> sources, List<Integer> shards) {
+        if (forced == null) {
+            order(layout, Orders.THAW);
+        }
         for (Undeploy end = forced; end == null || !end.forget(); end = forced) {
             boolean withItems = end == null;
+            if (!withItems) {
+                var _ = drain(layout);
+            }
             int lacking = calls
                     .all(
                             shards,
@@ -321,7 +331,7 @@ final class Rollout {
                     ? decided
                     : deployment.endedBy(decided, countSteps(deployment.layout()));
         } catch (ClusterException e) {
-            if (Waiting.stopping()) {
+            if (Waiting.stopping() || forced != null) {
                 throw e;
             }
             refusal = e.kind() == ClusterException.Kind.REFUSED ? e : cannotStop(name, e);
@@ -390,12 +400,7 @@ final class Rollout {
     /** What is on its way to a part that is lost, or that does not fit its heap, never arrives. Only force gets past that. */
     Frozen pause(Deployment deployment) {
         Layout layout = deployment.layout();
-        Deadline deadline = Deadline.after(DRAIN_PATIENCE);
-        List<Orders.Drain> parts = order(layout, Orders.PAUSE);
-        while (anyBusy(parts) && !deadline.passed()) {
-            Waiting.sleep(DRAIN_POLL);
-            parts = order(layout, Orders.PAUSE);
-        }
+        List<Orders.Drain> parts = drain(layout);
         boolean drained = !anyBusy(parts);
         if (!drained && deployment.stage() != Stage.FORCING) {
             if (!parts.contains(Orders.Drain.LOST) && !parts.contains(Orders.Drain.OUT_OF_STEP)) {
@@ -408,6 +413,16 @@ final class Rollout {
                     "drop them with `undeploy --force`");
         }
         return new Frozen(count(calls, leaders, layout, ORDER_PATIENCE), drained);
+    }
+
+    private List<Orders.Drain> drain(Layout layout) {
+        Deadline deadline = Deadline.after(DRAIN_PATIENCE);
+        List<Orders.Drain> parts = order(layout, Orders.PAUSE);
+        while (anyBusy(parts) && !deadline.passed()) {
+            Waiting.sleep(DRAIN_POLL);
+            parts = order(layout, Orders.PAUSE);
+        }
+        return parts;
     }
 
     private Inheritance closePorts(Layout before, Definition after) {

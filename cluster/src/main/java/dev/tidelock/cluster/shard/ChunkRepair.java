@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,9 @@ final class ChunkRepair {
 
     /** For the thread of each {@link #gather}, how many chunks it has yet to get. */
     private final Map<Thread, Integer> gatherings = new ConcurrentHashMap<>();
+
+    private volatile long gatheringIndex;
+    private volatile @Nullable HashCode unoffered;
 
     // These belong to the thread.
     private final Set<HashCode> lost = new HashSet<>();
@@ -101,8 +105,20 @@ final class ChunkRepair {
         return gatherings.values().stream().reduce(0, Math::max);
     }
 
+    /** Whether it has yet to reach a snapshot for which it lacked chunks. That holds between two attempts too. */
+    boolean isGathering() {
+        return copy.group().status().appliedIndex() < gatheringIndex;
+    }
+
+    /** While it {@linkplain #isGathering gathers}: a chunk that holds it up, since no server that answers has it. */
+    @Nullable
+    HashCode unoffered() {
+        return unoffered;
+    }
+
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
-    CompletableFuture<Boolean> gather(List<HashCode> wanted) {
+    CompletableFuture<Boolean> gather(List<HashCode> wanted, long index) {
+        gatheringIndex = index;
         var result = new CompletableFuture<Boolean>();
         Thread.ofVirtual().name("chunk-gather-" + copy.shard()).start(() -> {
             try {
@@ -134,6 +150,8 @@ final class ChunkRepair {
         ListMultimap<HashCode, String> sources = transfers.locate(copy.shard(), missing);
         Set<HashCode> gone =
                 transfers.absentFromMost(copy.shard(), Sets.difference(Set.copyOf(missing), sources.keySet()));
+        boolean stuck = missing.size() == batch.size() && sources.isEmpty() && gone.isEmpty();
+        unoffered = stuck ? missing.getFirst() : null;
         var _ = fetch(missing, sources);
         return Sets.union(gone, Sets.difference(Set.copyOf(batch), Set.copyOf(chunks.missing(missing))));
     }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.LocalCopy;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -116,7 +117,8 @@ public final class Copy implements LocalCopy {
     Copy(int shard, Context context) {
         this.shard = shard;
         this.context = context;
-        chunks = new CopyChunks(hash -> context.transfers().fetch(shard, hash), missing -> repair().gather(missing));
+        chunks = new CopyChunks(
+                hash -> context.transfers().fetch(shard, hash), (missing, index) -> repair().gather(missing, index));
         repair = new ChunkRepair(this, chunks, context.transfers());
         machine = shard == Shard.CATALOG
                 ? new CatalogMachine(context.view(), new CatalogTerms())
@@ -421,7 +423,12 @@ public final class Copy implements LocalCopy {
         } else if (checking) {
             waitingFor = "its neighbours to confirm its state, since most of its copies have restarted";
         }
-        if (stop == null && repair.awaited() > 0) {
+        boolean gathering = repair.isGathering();
+        HashCode unoffered = gathering ? repair.unoffered() : null;
+        if (stop == null && unoffered != null) {
+            waitingFor = "chunks of its leader's snapshot that no server that answers has, such as "
+                    + Losses.fileOf(shard, unoffered);
+        } else if (stop == null && repair.awaited() > 0) {
             waitingFor = "%d chunks of its leader's snapshot, %s".formatted(repair.awaited(), fromOtherCopies());
         }
         EngineHost current = host();
@@ -445,7 +452,8 @@ public final class Copy implements LocalCopy {
                 status.logBytes(),
                 stop,
                 broken ? "a new leader, since the engine failed" : waitingFor,
-                repair.awaited() > 0);
+                gathering,
+                unoffered != null);
     }
 
     /** Only a leader calls a chunk lost, since a follower may still list one that the others are done with. */

@@ -40,7 +40,7 @@ final class CopyChunks implements ChunkSink {
 
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
     interface Gatherer {
-        CompletableFuture<Boolean> gather(List<HashCode> missing);
+        CompletableFuture<Boolean> gather(List<HashCode> missing, long index);
     }
 
     private interface Work<T> {
@@ -64,8 +64,8 @@ final class CopyChunks implements ChunkSink {
         this.gatherer = gatherer;
     }
 
-    CompletableFuture<Boolean> gather(List<HashCode> missing) {
-        return gatherer.gather(missing);
+    CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        return gatherer.gather(missing, index);
     }
 
     /** The copy has opened its files, perhaps not for the first time. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param stop why it waits for an operator; null if it does not
  * @param waitingFor why the copy takes no full part, in words that follow "waiting for"
  * @param gathering whether it acknowledges nothing until it has fetched a snapshot's chunks
+ * @param stuck whether no server that answers has those that are left
  */
 public record CopyReport(
         int shard,
@@ -23,7 +24,8 @@ public record CopyReport(
         long logBytes,
         @Nullable Stop stop,
         @Nullable String waitingFor,
-        boolean gathering) {
+        boolean gathering,
+        boolean stuck) {
     /** What {@code recover} would end. */
     public enum Stop {
         /** No copy is known to have all the group's records. */
@@ -47,11 +49,12 @@ public record CopyReport(
 
     /** For a copy that is not running. */
     static CopyReport idle(int shard, String waitingFor) {
-        return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, null, waitingFor, false);
+        return new CopyReport(shard, false, true, 0, List.of(), List.of(), 0, null, waitingFor, false, false);
     }
 
     /** What is left of this report once the server has stopped making them. */
     CopyReport stalled() {
-        return new CopyReport(shard, false, used, term, members, List.of(), logBytes, stop, "the disk", gathering);
+        return new CopyReport(
+                shard, false, used, term, members, List.of(), logBytes, stop, "the disk", gathering, stuck);
     }
 }

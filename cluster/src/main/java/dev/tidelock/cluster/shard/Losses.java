@@ -143,8 +143,12 @@ final class Losses {
 
     /** @param holders see {@link dev.tidelock.engine.ShardState#holdersOf} */
     static String waitingForChunks(int shard, Set<HashCode> lost, List<String> holders) {
-        return ("an operator, since no server that answers has %d of its chunks, such as groups/%s/data/chunks/%s. Takes stop at the gap in %s."
+        return ("an operator, since no server that answers has %d of its chunks, such as %s. Takes stop at the gap in %s."
                         + " Put the files back on any copy, or `purge` the buffer")
-                .formatted(lost.size(), Copy.groupId(shard), lost.iterator().next(), String.join(", ", holders));
+                .formatted(lost.size(), fileOf(shard, lost.iterator().next()), String.join(", ", holders));
+    }
+
+    static String fileOf(int shard, HashCode chunk) {
+        return "groups/%s/data/chunks/%s".formatted(Copy.groupId(shard), chunk);
     }
 }

@@ -304,8 +304,8 @@ final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public CompletableFuture<Boolean> gather(List<HashCode> missing) {
-        return chunks.gather(missing);
+    public CompletableFuture<Boolean> gather(List<HashCode> missing, long index) {
+        return chunks.gather(missing, index);
     }
 
     /** Runs a turn of an engine on a copy of the state, and throws both away. Any thread. */

@@ -38,7 +38,8 @@ class CensusTest {
 
     @Test
     void onlyAnOperatorChoosesBetweenHistories() {
-        var copy = new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false);
+        var copy = new CopyReport(
+                SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false, false);
         var survey = new Queries.Survey(
                 List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         var census = new Census(
@@ -84,7 +85,7 @@ class CensusTest {
                 "s1",
                 survey(false, NEW, 100),
                 "s3",
-                survey(new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 0, null, null, true))));
+                survey(new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 0, null, null, true, false))));
         int before = new Census(catalog, surveys)
                 .status("s0", List.of(), false, false)
                 .unavailable();
@@ -117,7 +118,8 @@ class CensusTest {
     }
 
     private static Queries.Survey survey(boolean leading, List<String> members, long logBytes) {
-        return survey(new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null, false));
+        return survey(
+                new CopyReport(SHARD.id(), leading, true, 2, members, List.of(), logBytes, null, null, false, false));
     }
 
     private static Queries.Survey survey(CopyReport copy) {

@@ -207,7 +207,7 @@ class ShardMachineTest {
                     this,
                     new Feeds(() -> 0),
                     spillSpace,
-                    new CopyChunks(_ -> new byte[0], _ -> new CompletableFuture<>()));
+                    new CopyChunks(_ -> new byte[0], (_, _) -> new CompletableFuture<>()));
         }
 
         byte[] turn() {

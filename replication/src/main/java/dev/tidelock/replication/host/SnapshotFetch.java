@@ -141,7 +141,7 @@ final class SnapshotFetch {
             // Chunks that the group is done with must not keep out their successors, which a majority has.
             run.storage.chunks().sweep(listed, run.storage.chunks().mark());
         }
-        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing);
+        CompletableFuture<Boolean> gathering = run.setting.machine.gather(missing, checkpoint.index());
         running.gathering = gathering;
         var _ = gathering.whenComplete((gathered, failure) -> run.offLoop(writer, () -> {
             if (failure == null && gathered && !running.discarded) {

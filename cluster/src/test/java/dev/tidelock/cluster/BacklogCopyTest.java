@@ -1,0 +1,181 @@
+package dev.tidelock.cluster;
+
+import static dev.tidelock.cluster.Backups.QUEUE;
+import static dev.tidelock.cluster.TestCluster.at;
+import static dev.tidelock.cluster.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.rpc.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backlogs whose chunks cannot all reach a copy that needs them. */
+class BacklogCopyTest {
+    private static final String LONG_QUEUE = "main(in, out) { fifo<%d>(in, out) }";
+    private static final int ITEMS = 80;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aShardThatWaitsForAChunkOfASilentServerSaysSoAndCanBeRecovered() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            fillWithoutC(cluster);
+            damageChunks(cluster, "a1");
+            try (var gate = new ChunkGate(cluster, "c1")) {
+                gate.hold(_ -> true);
+                cluster.start("c1");
+                gate.awaitWrite();
+                cluster.crash("b1");
+
+                for (int look = 0; look < 10; look++) {
+                    assertThat(cluster.status().unavailable()).isPositive();
+                    Waiting.sleep(Duration.ofMillis(200));
+                }
+                assertThat(cluster.admin().why(new Why("small/in")).toString()).contains("on c1 has fetched");
+            }
+            await(
+                    () -> String.valueOf(cluster.shardOf("small", "in").waitingFor()),
+                    words -> words.contains("/chunks/") && words.contains("`recover --all`"));
+
+            assertThat(Backups.recoverAll(cluster).connectors()).contains("long");
+
+            assertThat(Backups.take(cluster, "small", 1)).isEqualTo("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noTakeCompletesOnceAForcedUndeployHasGivenUpTheCopy(boolean moved) {
+        String[] servers = {"a1", "b1", "c1", "d1", "e1", "f1"};
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+            var reader = new TestClient(cluster, "long", "out");
+            CompletableFuture<?> undeploy;
+            CompletableFuture<String> last;
+            int taken = 0;
+            try (var gate = new ChunkGate(cluster, servers)) {
+                cluster.start(servers);
+                cluster.awaitWhole();
+                cluster.deploy("long", LONG_QUEUE.formatted(1000));
+                fill(cluster);
+                List<String> sources = cluster.shardOf("long", "in").copies();
+                String target = cluster.status().shards().stream()
+                        .map(Status.ShardStatus::copies)
+                        .filter(copies -> !sources.contains(copies.getFirst()))
+                        .filter(copies ->
+                                copies.stream().filter(sources::contains).count() < 2)
+                        .findFirst()
+                        .orElseThrow()
+                        .getFirst();
+                gate.hold(server -> !sources.contains(server));
+                var _ = meanwhile(() -> moved
+                        ? cluster.admin().move(new Move("long", target, false))
+                        : cluster.deploy("long", LONG_QUEUE.formatted(2000), at("*", target.substring(0, 1))));
+                gate.awaitWrite();
+                Waiting.sleep(Duration.ofSeconds(4));
+
+                undeploy =
+                        meanwhile(() -> await(() -> cluster.admin().undeploy(new Undeploy("long", true)), _ -> true));
+                for (last = meanwhile(reader::take);
+                        Waiting.done(last, Duration.ofSeconds(2));
+                        last = meanwhile(reader::take)) {
+                    assertThat(++taken).isLessThan(ITEMS);
+                    Waiting.sleep(Duration.ofMillis(taken < ITEMS / 4 ? 0 : 750));
+                }
+            }
+            undeploy.join();
+            cluster.deploy("long", QUEUE);
+            assertThat(new TestClient(cluster, "long", "in").putAt(ITEMS + 1, 0))
+                    .isEqualTo(TestClient.COMPLETED);
+            last.join();
+
+            for (int seq = 1; seq <= taken; seq++) {
+                assertThat(reader.takeAt(seq).equals(item(seq))).isTrue();
+            }
+        }
+    }
+
+    private static void fillWithoutC(TestCluster cluster) {
+        cluster.deploy("long", LONG_QUEUE.formatted(1000), at("*", "a"));
+        cluster.deploy("small", QUEUE, at("*", "a"));
+        Backups.put(cluster, "small", 1);
+        cluster.crash("c1");
+        fill(cluster);
+    }
+
+    private static void fill(TestCluster cluster) {
+        var writer = new TestClient(cluster, "long", "in");
+        for (int seq = 1; seq <= ITEMS; seq++) {
+            assertThat(writer.put(item(seq))).isEqualTo(TestClient.COMPLETED);
+        }
+    }
+
+    private static String item(int seq) {
+        return "\"" + seq + "x".repeat(500_000) + "\"";
+    }
+
+    private static void damageChunks(TestCluster cluster, String server) throws IOException {
+        try (Stream<Path> groups = Files.list(cluster.folder(server).resolve("groups"))) {
+            for (Path folder : groups.map(group -> group.resolve("data/chunks"))
+                    .filter(Files::isDirectory)
+                    .toList()) {
+                try (Stream<Path> chunks = Files.list(folder)) {
+                    for (Path chunk : chunks.toList()) {
+                        Files.writeString(chunk, "damage");
+                    }
+                }
+            }
+        }
+    }
+
+    private static <T> CompletableFuture<T> meanwhile(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+    }
+
+    /** Holds up servers' writes of chunks until it is closed. It must be made before they start. */
+    private static final class ChunkGate implements AutoCloseable {
+        private final CompletableFuture<Boolean> reached = new CompletableFuture<>();
+        private final CompletableFuture<Boolean> lifted = new CompletableFuture<>();
+        private volatile Predicate<String> held = _ -> false;
+
+        ChunkGate(TestCluster cluster, String... servers) {
+            for (String server : servers) {
+                cluster.disks.put(server, InterceptedDisk.before("openToWrite", "/chunks/", () -> {
+                    if (!held.test(server)) {
+                        return true;
+                    }
+                    reached.complete(true);
+                    return lifted.get();
+                }));
+            }
+        }
+
+        void hold(Predicate<String> servers) {
+            held = servers;
+        }
+
+        void awaitWrite() {
+            assertThat(reached).succeedsWithin(TestCluster.PATIENCE);
+        }
+
+        @Override
+        public void close() {
+            lifted.complete(true);
+        }
+    }
+}
