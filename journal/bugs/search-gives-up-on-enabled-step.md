@@ -8,6 +8,8 @@
 
 **What remains.** Finding a step is NP-complete. One that lies behind about ten hopeless choices in a row is still missed (`--gangs 20`). A shuffled search does not prefer the oldest reader.
 
+**Failed attempt.** The first shuffle drew from a router's outputs before they had been listed, so a router that the ordered search had not reached seemed blocked.
+
 **Not chosen.** Refusing the put when the search gives up. A gang that merely waits for its last worker would be refused.
 
 **Test.** `HopelessChoicesTest`.

@@ -136,7 +136,8 @@ public final class Decision {
         }
         if (attempt == 0) {
             flow.colouring.reads.add(atom);
-            int best = shuffle == null ? outlets.first(atom) : anyWire(outlets);
+            int oldest = outlets.first(atom);
+            int best = shuffle == null || oldest == Circuit.NONE ? oldest : anyWire(outlets);
             firstWire = firstWire == Circuit.NONE ? best : firstWire;
             return firstWire;
         }
@@ -148,7 +149,7 @@ public final class Decision {
 
     private int anyWire(Outlets outlets) {
         outlets.addOthers(atom, Circuit.NONE, untried);
-        int wire = untried.isEmpty() ? Circuit.NONE : untried.get(rotation % untried.size());
+        int wire = untried.get(rotation % untried.size());
         untried.clear();
         return wire;
     }

@@ -23,6 +23,16 @@ class HopelessChoicesTest {
     }
 
     @Test
+    void alsoThroughARouterThatHasNotBeenAskedYet() {
+        rig.add(new Primitive.Router(), "in", "a b")
+                .add(new Primitive.Transformer("value"), "b", "rest")
+                .add(new Primitive.Router(), "rest", "spare w12");
+        addGang("a");
+
+        assertThat(staff().request("spare in").fire()).isEqualTo("in spare=in");
+    }
+
+    @Test
     void soDoesThatOfTheNextWriter() {
         rig.add(new Primitive.Filter("value == 1"), "in", "a").add(new Primitive.Filter("value == 2"), "in", "spare");
         addGang("a");
