@@ -89,6 +89,7 @@ public final class BufferEnd extends OwnEnd {
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
+        region.bufferEnds.add(this);
         this.lane = store.end().kind() == End.Kind.PUSH ? new Places() : new Contents();
         this.weight = kind() == End.Kind.PUSH || buffer.writerShard() != buffer.readerShard() ? new Weight() : null;
     }
@@ -123,6 +124,7 @@ public final class BufferEnd extends OwnEnd {
         return twin;
     }
 
+    @Override
     public boolean isSplit() {
         return half != null;
     }
@@ -254,6 +256,26 @@ public final class BufferEnd extends OwnEnd {
             count += other.pastReasons;
         }
         return count;
+    }
+
+    @Override
+    public boolean mayHaveUnseen(long ticket) {
+        return super.mayHaveUnseen(ticket)
+                || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)));
+    }
+
+    private boolean doubtsCredit() {
+        return half instanceof BufferHalf.Writing writing && writing.doubtsCredit();
+    }
+
+    @Override
+    public boolean isUnsettled() {
+        return awaitsDisk() || isBlockedBriefly() || (half != null && !hasSupply());
+    }
+
+    @Override
+    public boolean isOverdue() {
+        return half != null && !hasSupply() && half.questions.areOverdue();
     }
 
     @Override
@@ -664,6 +686,11 @@ public final class BufferEnd extends OwnEnd {
         @Override
         public long limit() {
             return half instanceof BufferHalf.Writing writing && !isOverLimit() ? writing.limit() : placesLimit();
+        }
+
+        @Override
+        public boolean hasMore() {
+            return doubtsCredit();
         }
 
         @Override

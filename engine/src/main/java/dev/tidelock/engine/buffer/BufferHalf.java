@@ -21,6 +21,7 @@ abstract sealed class BufferHalf {
     final int peer;
     final Context context;
     final Chore report;
+    final Questions questions = new Questions(this);
 
     /** Whether the other half has said in this term how far it is. */
     boolean compared;
@@ -52,6 +53,18 @@ abstract sealed class BufferHalf {
     /** Whether it has items, and does not know that the other half numbers them alike. */
     boolean isUnsettled() {
         return false;
+    }
+
+    /** Has the other half told of the {@link #questions} as they stand. */
+    abstract void speak();
+
+    /** Whether the last answer named items that have not come. */
+    boolean lacksAnnounced() {
+        return false;
+    }
+
+    boolean isPeerSilent() {
+        return context.links.isSilent(end.region.part.partLocations.shardOf(peer));
     }
 
     /** The part runs again. */
@@ -108,6 +121,7 @@ abstract sealed class BufferHalf {
         private boolean trustsCredit;
         private boolean heard;
         private boolean outOfStep;
+        private long writtenWhenAsked;
 
         private Writing(BufferEnd end, ItemWindow window) {
             super(end, end.buffer.readerShard());
@@ -121,6 +135,12 @@ abstract sealed class BufferHalf {
         void greet() {
             heard = false;
             addToWindow(-bytesInWindow);
+            questions.forgetPeer();
+            speak();
+        }
+
+        @Override
+        void speak() {
             send(Messages.Message.newBuilder()
                     .setItems(items(end.store.items().start()).setYourRecovery(peerRecovery())));
         }
@@ -161,6 +181,11 @@ abstract sealed class BufferHalf {
             return backlogLimit.isPresent();
         }
 
+        /** Whether it has places that it may not fill until it has heard the reading half. */
+        boolean doubtsCredit() {
+            return limit() < end.store.credit().limit();
+        }
+
         long sent() {
             return sent;
         }
@@ -184,6 +209,17 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Credit credit) {
+            long heardBefore = questions.heard();
+            var _ = questions.hear(credit.getQuestion(), credit.hasAnswer(), credit.getAnswer());
+            boolean isAsked = questions.heard() != heardBefore;
+            writtenWhenAsked = isAsked ? end.store.items().end() : writtenWhenAsked;
+            takeIn(credit);
+            if (isAsked) {
+                speak();
+            }
+        }
+
+        private void takeIn(Messages.Credit credit) {
             Effect.Credit before = end.store.credit();
             long claimed = credit.getReceived() - before.offset();
             long mostSent =
@@ -284,7 +320,13 @@ abstract sealed class BufferHalf {
         private Messages.Items.Builder items(long first) {
             return Messages.Items.newBuilder()
                     .setBuffer(end.buffer.name())
-                    .setFirst(first + end.store.credit().offset());
+                    .setFirst(first + end.store.credit().offset())
+                    .setQuestion(questions.open())
+                    .setAnswer(questions.heard())
+                    .setWritten(
+                            outOfStep
+                                    ? Long.MIN_VALUE
+                                    : writtenWhenAsked + end.store.credit().offset());
         }
     }
 
@@ -302,6 +344,7 @@ abstract sealed class BufferHalf {
         private boolean skipped;
 
         private boolean awaitsThaw;
+        private long announced = Long.MIN_VALUE;
 
         private Reading(BufferEnd end) {
             super(end, end.buffer.writerShard());
@@ -309,7 +352,18 @@ abstract sealed class BufferHalf {
 
         @Override
         void greet() {
+            questions.forgetPeer();
             changed();
+        }
+
+        @Override
+        void speak() {
+            changed();
+        }
+
+        @Override
+        boolean lacksAnnounced() {
+            return end.store.items().end() < announced;
         }
 
         @Override
@@ -324,6 +378,8 @@ abstract sealed class BufferHalf {
                     .setPaused(end.refusesCrossing() || awaitsThaw)
                     .setSkipped(skipped)
                     .setRewinds(rewinds)
+                    .setQuestion(questions.open())
+                    .setAnswer(questions.heard())
                     .setOwnRecovery(context.host.recovery())
                     .setYourRecovery(peerRecovery());
             rewinds = false;
@@ -338,6 +394,9 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Items message) {
+            if (questions.hear(message.getQuestion(), message.hasAnswer(), message.getAnswer())) {
+                announced = message.getWritten();
+            }
             long index = message.getFirst();
             if (message.getItemsCount() == 0
                     && index > Math.max(0, end.store.items().end())) {

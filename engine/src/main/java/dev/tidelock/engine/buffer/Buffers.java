@@ -55,7 +55,7 @@ public final class Buffers {
         return halves.values().stream()
                 .filter(BufferHalf.Writing.class::isInstance)
                 .map(BufferHalf.Writing.class::cast)
-                .filter(half -> half.limit() < half.end.store.credit().limit())
+                .filter(BufferHalf.Writing::doubtsCredit)
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,7 @@ public abstract class LiveEnd {
     public boolean busy;
     public boolean offeredBlocked;
     public boolean offeredWanted;
+    public Map<Integer, Long> offeredAnswers = Map.of();
     public boolean offeredBacklog;
     public boolean releaseIsAwaited;
     public boolean contentUnreported;
@@ -271,6 +273,16 @@ public abstract class LiveEnd {
 
     /** Whether it may look empty though it is not, since a lane {@linkplain Lane#hasMore has more}. */
     public abstract boolean awaitsItems();
+
+    /** Whether an item or a place may have been there at that ticket, though no step can use it yet. No request is refused for its lack. */
+    public boolean mayHaveUnseen(long ticket) {
+        return awaitsItems() && !hasSupply();
+    }
+
+    /** Whether it is half of a buffer that is split between two shards. */
+    public boolean isSplit() {
+        return false;
+    }
 
     public boolean isAlwaysSupplied() {
         return definition.lossy() || kind() == End.Kind.CELL;

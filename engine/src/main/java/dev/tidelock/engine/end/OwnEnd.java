@@ -81,6 +81,16 @@ public abstract class OwnEnd extends LiveEnd {
         return awaitsDisk();
     }
 
+    /** Whether a search that finds no step may have missed one here, for a cause that passes by itself. */
+    public boolean isUnsettled() {
+        return false;
+    }
+
+    /** Whether that takes so long that no verdict is to be expected. */
+    public boolean isOverdue() {
+        return false;
+    }
+
     /** A step needs the end, and cannot have it. No further round may block it for now. */
     public void needRefused() {}
 

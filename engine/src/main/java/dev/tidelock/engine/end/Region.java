@@ -48,6 +48,8 @@ public abstract class Region {
     /** Its ends of buffers that have been long enough to use the disk. */
     public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
+    public final List<OwnEnd> bufferEnds = new ArrayList<>(0);
+
     private final int firstEnd;
     private final boolean readsItems;
     private final boolean hasRivalWriters;
@@ -142,7 +144,7 @@ public abstract class Region {
         run();
         if (!awaitingRun.isEmpty()) {
             Search unfinished = part.steps == stepsBefore ? Search.PENDING : Search.FOUND_STEPS;
-            Search search = run.isQueued() || isSearching() ? unfinished : Search.FOUND_NONE;
+            Search search = run.isQueued() || isSearching() || isUnsettled() ? unfinished : Search.FOUND_NONE;
             awaitingRun.forEach(listener -> listener.accept(search));
             awaitingRun = List.of();
         }
@@ -179,6 +181,16 @@ public abstract class Region {
     /** Whether a request may have a partner here that is still being read. */
     public boolean awaitsDisk() {
         return !pagedEnds.isEmpty() && pagedEnds.stream().anyMatch(OwnEnd::awaitsDisk);
+    }
+
+    /** See {@link OwnEnd#isUnsettled}. */
+    public boolean isUnsettled() {
+        return bufferEnds.stream().anyMatch(OwnEnd::isUnsettled);
+    }
+
+    /** See {@link OwnEnd#isOverdue}. */
+    public boolean isOverdue() {
+        return bufferEnds.stream().anyMatch(OwnEnd::isOverdue);
     }
 
     /** One of this fragment's ends, by the number that the log has for it. */

@@ -44,6 +44,10 @@ final class Closings {
         /** When it was heard of. */
         final long ticket;
 
+        // What a split buffer had at this ticket holds for the requests below this index, which were closing by then.
+        long askedTicket;
+        long askedLimit = Long.MIN_VALUE;
+
         /** The count of the port's past reasons at which the rounds that it came against are over. */
         final int reasons;
 
@@ -175,9 +179,14 @@ final class Closings {
                 continue;
             }
             long past = lane.cursor;
+            if (request.askedLimit <= past) {
+                request.askedTicket = region.context.ticket();
+                request.askedLimit = lane.closingLimit();
+            }
+            long closingLimit = Math.min(request.askedLimit, lane.closingLimit());
             try {
-                while (past < Math.min(lane.closingLimit(), lane.limit()) && hasNoStep(view, lane, past, limit)) {
-                    past = lane.end.kind().source() ? past + 1 : lane.closingLimit();
+                while (past < Math.min(closingLimit, lane.limit()) && hasNoStep(view, lane, past, limit)) {
+                    past = lane.end.kind().source() ? past + 1 : closingLimit;
                 }
             } catch (Patience.RanOut _) {
                 // If one search is too long for a turn, the planner's must do.
@@ -225,7 +234,15 @@ final class Closings {
             return false;
         }
         long heardTicket = requireNonNull(closing.get(lane)).ticket;
+        long askedTicket = requireNonNull(closing.get(lane)).askedTicket;
         Outlook outlook = new Outlook(view) {
+            // It is then supposed to have any item.
+            @Override
+            public boolean ready(int end) {
+                return super.ready(end)
+                        && (end == port.viewIndex || !view.end(end).mayHaveUnseen(askedTicket));
+            }
+
             // A rival's next item is worth waiting for, unless its backlog has gone first once already.
             @Override
             public boolean certain(int end) {
@@ -235,29 +252,47 @@ final class Closings {
             @Override
             public @Nullable Value item(int end, int choice) {
                 if (end != port.viewIndex) {
-                    return super.item(end, choice);
+                    Value head = super.item(end, choice);
+                    return head == null || !head.isWithheld()
+                            ? head
+                            : Objects.requireNonNullElse(
+                                    Drops.firstKept(requireNonNull(view.end(end).choice(choice))), head);
                 }
                 return choice == 0 ? lane.item(index) : null;
             }
         };
-        IntPredicate expected = end -> isAboutToOffer(view.end(end)) || view.waits.isExpectedBack(end, heardTicket);
+        IntPredicate expected =
+                end -> isAboutToOffer(view.end(end), askedTicket) || view.waits.isExpectedBack(end, heardTicket);
         Prospects prospects = view.scope.prospects().given(outlook, expected, limit);
         if (prospects.candidate(port.viewIndex, _ -> true).isEmpty()) {
             return holds;
+        }
+        for (LiveEnd half : view.halves) {
+            // All are asked at once, or each of a merger's would take a round trip of its own.
+            var _ = half.isSplit() && isAboutToOffer(half, askedTicket);
         }
         Optional<Prospects.Candidate> step = prospects.step(port.viewIndex, _ -> true);
         if (step.isEmpty()) {
             return (isRoot || lossy) && !view.attempts.isAttempted(port.viewIndex);
         }
-        // The planner has passed it over, perhaps as too large.
-        return view.attempts.isAtRest()
+        // The planner has seen this very step and passed it over, perhaps as too large.
+        return index == lane.cursor
+                && view.attempts.isAtRest()
                 && coordinator.isIdle()
+                && view.ends().noneMatch(end -> end.servedTicket < heardTicket && awaitsRelease(end))
                 && step.get().ends().stream().allMatch(end -> view.holds(view.end(end)) && !expected.test(end));
     }
 
+    /** The planner cannot rely on it until it hears that the last round has let go. Only rounds from before a timeout are waited for. */
+    private static boolean awaitsRelease(LiveEnd end) {
+        return end.knownOwner() != null && !end.isCertain() && Outlook.isInService(end);
+    }
+
     /** What a round that fell short has held will be offered again, and so will items that are on their way. */
-    private static boolean isAboutToOffer(LiveEnd end) {
-        return end.broken || awaitsItems(end);
+    private boolean isAboutToOffer(LiveEnd end, long ticket) {
+        return end.broken
+                || (Outlook.isInService(end)
+                        && (end.mayHaveUnseen(ticket) || negotiation.farQuestions.mayHaveUnseen(end, ticket)));
     }
 
     private static boolean awaitsItems(LiveEnd end) {
@@ -281,7 +316,7 @@ final class Closings {
             untold.add(lane);
             negotiation.view().waits.expectBack(lane.end);
         }
-        lane.dismiss(limit);
+        lane.dismiss(lane.isPooled() && lane.end.piece.isOwn() ? lane.question() : limit);
         lane.end.changed();
         return true;
     }

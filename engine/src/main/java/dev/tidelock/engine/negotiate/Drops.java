@@ -90,6 +90,16 @@ final class Drops {
         return null;
     }
 
+    /** The lane's first free item that is not withheld. Those before it will go without any partner. */
+    static @Nullable Value firstKept(Lane lane) {
+        for (long index = lane.cursor; index < lane.limit(); index++) {
+            if (!lane.item(index).isWithheld()) {
+                return lane.item(index);
+            }
+        }
+        return null;
+    }
+
     private boolean isDropped(Value item, List<Pipeline> all) {
         return all.stream().allMatch(way -> way.judge(item, allowance).equals(Pipeline.Verdict.DROPPED));
     }

@@ -33,6 +33,13 @@ final class MirrorEnd extends LiveEnd {
      */
     private boolean heldFromBefore = true;
 
+    private boolean split;
+
+    // Kept for far questions: the answers to all who ask, and this fragment's last question and last answer.
+    Map<Integer, Long> answers = Map.of();
+    long asked;
+    long answered;
+
     // Kept by the borrower.
     Messages.Loans.Want want = Messages.Loans.Want.NOTHING;
     int returnedLoan;
@@ -59,6 +66,11 @@ final class MirrorEnd extends LiveEnd {
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
+        split = offer.getHalf();
+        if (split) {
+            answers = offer.getAnswersMap();
+            answered = offer.getAnswersOrDefault(region.own.shard(), 0) == asked ? asked : answered;
+        }
         takesOnlyBacklog = offer.getBacklog() && kind().sink();
         givesBacklog = offer.getBacklog() && !kind().sink();
         offeredOwner = ownerIn(offer);
@@ -124,6 +136,20 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public boolean awaitsItems() {
         return lanesWithMore > 0;
+    }
+
+    /** Another lane's items say nothing of those that a lane has yet to offer. */
+    @Override
+    public boolean mayHaveUnseen(long ticket) {
+        return super.mayHaveUnseen(ticket)
+                || (awaitsItems()
+                        && kind().source()
+                        && lanes.values().stream().anyMatch(lane -> lane.more && Drops.firstKept(lane) == null));
+    }
+
+    @Override
+    public boolean isSplit() {
+        return split;
     }
 
     @Override

@@ -29,6 +29,7 @@ public final class Negotiation {
     final Lender lender;
     final Borrower borrower;
     final Introductions introductions;
+    final FarQuestions farQuestions;
     private final Closings closings;
     private final Planner planner;
     private @Nullable View view;
@@ -42,6 +43,7 @@ public final class Negotiation {
         this.lender = new Lender(this);
         this.borrower = new Borrower(this);
         this.introductions = new Introductions(this);
+        this.farQuestions = new FarQuestions(this);
         this.closings = new Closings(this);
         this.planner = new Planner(region, commit.coordinator);
     }
@@ -120,7 +122,7 @@ public final class Negotiation {
     public boolean awaitsVerdict(Lane lane) {
         boolean waits = view != null && !view.waits.isIdle();
         boolean attempts = view != null && view.attempts.areUnderWay();
-        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.awaitsDisk()) {
+        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.isUnsettled()) {
             return false;
         }
         if (waits) {
@@ -235,6 +237,7 @@ public final class Negotiation {
             borrower.echoed(loans);
         } else if (route.getLast() == region.own.shard()) {
             lender.receive(route.getFirst(), loans);
+            farQuestions.receive(route.getFirst(), loans);
         } else {
             region.send(
                     route.get(route.indexOf(region.own.shard()) + 1),

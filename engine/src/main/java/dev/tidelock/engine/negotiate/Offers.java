@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +202,14 @@ final class Offers {
             hurry(Urgency.SOON);
         }
         end.offeredWanted = offer.getWanted();
+        if (end.isSplit()) {
+            Map<Integer, Long> answers = negotiation.farQuestions.answers(end);
+            if (!answers.equals(end.offeredAnswers)) {
+                hurry(Urgency.NOW);
+            }
+            end.offeredAnswers = answers;
+            offer.setHalf(true).putAllAnswers(answers);
+        }
         end.offeredBacklog = offer.getBacklog();
         if (end.cellRoom() < Integer.MAX_VALUE) {
             offer.setCellRoom(end.cellRoom());
@@ -275,7 +284,7 @@ final class Offers {
                 hurry(urgencyOfMoreRoom(lane.end, known - position, limit - position));
             }
             lane.offered = limit;
-            return offer.setLimit(limit).setMore(lane.end.kind() == End.Kind.TAKE && lane.hasMore());
+            return offer.setLimit(limit).setMore(lane.hasMore());
         }
         long windowBytes = Math.min(BYTES_PER_LANE, BYTES_PER_END / Math.max(1, lane.end.freeLanes));
         long next = Math.clamp(lane.offered, position, limit);

@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.turn.Chain;
+import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +26,9 @@ final class View implements Ends {
     final Attempts attempts;
     final Survey survey;
     final Waits waits;
+
+    /** The ends that may be halves of split buffers. A mirror says so only with its first offer. */
+    final List<LiveEnd> halves;
 
     private final Negotiation negotiation;
     private final Chain self;
@@ -47,6 +51,10 @@ final class View implements Ends {
         }
         this.automaton =
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
+        this.halves = Arrays.stream(ends)
+                .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
+                .filter(end -> end.isSplit() || !end.piece.isOwn())
+                .toList();
         this.finder = new Finder(region, this);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
         this.attempts = new Attempts(this);

@@ -171,7 +171,7 @@ final class Timeouts {
         Chain owner = lane.port.owner;
         return lane.isInDoubt()
                 ? lane.isHeld() && !lane.aside && owner != null && lane.port.region.reaches(owner.shard())
-                : lane.kept.hasRoomForTimeout() && !lane.kept.isOverLimit();
+                : lane.kept.hasRoomForTimeout() && !lane.kept.isOverLimit() && !lane.port.region.isOverdue();
     }
 
     /** Takes that wait only for their turn to be refused are not given up. */

@@ -25,6 +25,7 @@ final class Machine implements Host {
 
     long recovery;
     long revokedToken;
+    boolean missesCopies = true;
     ChunkIo chunks = ChunkIo.NONE;
 
     Machine(LongSupplier simulatedNanos, LongSupplier nanosPerReading, long turnNanos, Consumer<Job> jobs) {
@@ -41,6 +42,11 @@ final class Machine implements Host {
     @Override
     public boolean isRevoked(long token) {
         return token == revokedToken;
+    }
+
+    @Override
+    public boolean missesCopyOf(int shard) {
+        return missesCopies;
     }
 
     @Override

@@ -1,0 +1,82 @@
+package dev.tidelock.engine.negotiate;
+
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.proto.Messages;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets {@link Closings} ask a split buffer's half in a lower fragment whether something is on its way there. The question goes the way
+ * of loans, and the answer rides on the end's offer, so it never overtakes the item.
+ */
+final class FarQuestions {
+    /** A question is lost with any link on its way. */
+    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record Heard(long number, long ticket) {}
+
+    private final Negotiation negotiation;
+    private final Region region;
+
+    /** For each of this fragment's ends, by the shard that asked. */
+    private final Map<LiveEnd, Map<Integer, Heard>> heard = new HashMap<>(0);
+
+    FarQuestions(Negotiation negotiation) {
+        this.negotiation = negotiation;
+        this.region = negotiation.region;
+    }
+
+    /** As {@link LiveEnd#mayHaveUnseen}. The end's home is asked if need be. */
+    boolean mayHaveUnseen(LiveEnd end, long ticket) {
+        if (!(end instanceof MirrorEnd half) || !half.isSplit() || half.hasSupply() || half.answered >= ticket) {
+            return false;
+        }
+        if (half.asked == half.answered) {
+            half.asked = region.context.ticket();
+            ask(half, half.asked);
+        }
+        return true;
+    }
+
+    void receive(int asker, Messages.Loans loans) {
+        loans.getQuestionsMap().forEach((index, number) -> {
+            LiveEnd end = region.own.offeredEnds().get(index);
+            heard.computeIfAbsent(end, _ -> new TreeMap<>()).put(asker, new Heard(number, region.context.ticket()));
+            region.report(end);
+        });
+    }
+
+    /** For the end's offer. Another half that does not answer counts as out of reach. */
+    Map<Integer, Long> answers(LiveEnd end) {
+        if (end instanceof MirrorEnd half) {
+            return half.answers;
+        }
+        Map<Integer, Long> answers = new TreeMap<>(end.offeredAnswers);
+        heard.getOrDefault(end, Map.of()).forEach((asker, question) -> {
+            if (answers.getOrDefault(asker, 0L) != question.number()
+                    && (!end.mayHaveUnseen(question.ticket()) || ((OwnEnd) end).isOverdue())) {
+                answers.put(asker, question.number());
+            }
+        });
+        return answers;
+    }
+
+    private void ask(MirrorEnd half, long number) {
+        if (half.answered < number
+                && region.part.isAlive()
+                && half.piece.equals(negotiation.piece(half.piece.shard()))) {
+            negotiation.forward(Messages.Loans.newBuilder()
+                    .addAllRoute(half.piece.route)
+                    .putQuestions(half.index, number)
+                    .build());
+            region.context.timers.after(REPEAT_NANOS, () -> ask(half, number));
+        } else if (half.asked == number) {
+            // The mirror may be chosen again.
+            half.asked = half.answered;
+        }
+    }
+}

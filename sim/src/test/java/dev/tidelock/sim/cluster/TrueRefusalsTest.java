@@ -1,0 +1,184 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.model.Value;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A request with a timeout of 0 is refused only if it has no step, also when its partner is not in sight yet. */
+class TrueRefusalsTest {
+    private static final String QUEUE = "(in, out) { fifo<2>(in, out) }";
+    private static final String APART = "in=0 out=1";
+
+    @Test
+    void aTakeWaitsForTheItemThatIsCrossingASplitBuffer() {
+        Lockstep cluster = new Lockstep(QUEUE, APART);
+        cluster.spread(60);
+        Service writer = cluster.open("in");
+        Service reader = cluster.open("out");
+        writer.put(item(1));
+        cluster.runUntil(20, () -> writer.completions() == 1);
+        reader.session.takeAll(1, 2, 0);
+        cluster.run(200);
+        assertThat(reader.hears()).containsExactly("1 completed", "2 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=2 m=1 gate=0 out=0", "in=2 m=0 gate=1 out=1", "in=3 m=2 gate=0 out=1"})
+    void alsoIfTheReadingHalfLiesAcrossACut(String placement) {
+        Lockstep cluster =
+                new Lockstep("(in, gate, out) { fifo<2>(in, m) syncdrain(m, gate) sync(m, out) }", placement);
+        cluster.spread(
+                cluster.shardOf("in"), requireNonNull(Lockstep.parse(placement).get("m")), 60);
+        Service writer = cluster.open("in");
+        Service reader = cluster.open("out");
+        cluster.open("gate").putAll(items(4));
+        for (long seq = 1; seq <= 3; seq++) {
+            writer.put(item(seq));
+            cluster.run(3);
+            assertThat(writer.completions()).isEqualTo(seq);
+            reader.session.take(seq, 0);
+            cluster.run(250);
+        }
+        reader.session.take(4, 0);
+        cluster.run(250);
+        assertThat(reader.hears()).containsExactly("1 completed", "2 completed", "3 completed", "4 refused");
+    }
+
+    @Test
+    void aPutWaitsForThePlaceThatATakeHasFreed() {
+        Lockstep cluster = new Lockstep(QUEUE, APART);
+        cluster.spread(60);
+        Service writer = cluster.open("in");
+        Service reader = cluster.open("out");
+        writer.putAll(List.of(item(1), item(2)));
+        reader.take();
+        cluster.runUntil(200, () -> reader.completions() == 1);
+        writer.session.putAll(3, List.of(item(3), item(4)), 0);
+        cluster.run(200);
+        assertThat(writer.hears()).endsWith("3 completed", "4 refused");
+    }
+
+    @Test
+    void aNewLeaderRefusesNoPutBeforeItHasHeardOfItsPlaces() {
+        Lockstep cluster = new Lockstep(QUEUE, APART);
+        cluster.spread(60);
+        cluster.elect(0);
+        cluster.host(0).machine.missesCopies = false;
+        Service writer = cluster.open("in");
+        writer.session.put(1, item(1), 0);
+        cluster.run(290);
+        assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void aHalfThatIsCutOffStillAnswers() {
+        Lockstep cluster = new Lockstep(QUEUE, APART);
+        cluster.host(0).paused = true;
+        Service reader = cluster.open("out");
+        reader.session.take(1, 0);
+        cluster.run(1500);
+        assertThat(reader.hears()).containsExactly("1 refused");
+    }
+
+    @Test
+    void workIsNotRefusedWhileItsOutletIsRefilled() {
+        LongStream.range(0, 20).mapToObj(SplittableRandom::new).forEach(TrueRefusalsTest::takeJobsOnAnUnevenProcessor);
+    }
+
+    private static void takeJobsOnAnUnevenProcessor(SplittableRandom random) {
+        Lockstep cluster = new Lockstep(
+                "(in, work, result, out, failed) { jobs<\"\", \"1h\", 3, 1000>(in, work, result, out, failed) }", "");
+        cluster.open("in").putAll(items(300));
+        cluster.run(20);
+
+        Service worker = cluster.open("work");
+        worker.session.takeAll(1, 300, 0);
+        cluster.run(1000, () -> cluster.hostOf("work").nanosPerReading = random.nextLong(300_000));
+        assertThat(worker.hears()).hasSize(300).noneMatch(word -> word.contains("refused"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 m=0 out=1", "in=1 m=1 out=0", "in=0 m=1 out=1", "in=1 m=0 out=0", "in=2 m=1 out=0"})
+    void aPutThatAFilterDropsIsNotRefusedWithTheOneBeforeIt(String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, m) filter<\"value == 0\">(m, out) }", placement);
+        Service writer = cluster.open("in");
+        writer.session.putAll(1, items(2), 100 * Clock.MILLISECOND);
+        cluster.run(300);
+        assertThat(writer.hears()).containsExactly("1 refused", "2 completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=1 out=1", "in=1 x=0 out=0", "in=0 x=0 out=1"})
+    void aLossyRefusesNoPutAsAFarBufferFills(String placement) {
+        for (int pause = 0; pause < 25; pause++) {
+            Lockstep cluster = new Lockstep("(in, out) { lossy(in, x) delay<\"0s\", 1>(x, out) }", placement);
+            cluster.spread(10);
+            Service writer = cluster.open("in");
+            writer.put(item(1));
+            cluster.runUntil(500, () -> writer.completions() == 1);
+            cluster.run(pause);
+            writer.session.put(2, item(2), 0);
+            cluster.run(290);
+            assertThat(writer.hears()).containsExactly("1 completed", "2 completed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=1 held=1 kept=1 other=0 out=0", "in=0 held=0 kept=0 other=1 out=1"})
+    void takesWaitForTheItemsBehindThoseThatAFarFilterDrops(String placement) {
+        Lockstep cluster = new Lockstep(
+                "(in, other, out) { fifo<1000>(in, held) filter<\"value % 2 == 0\">(held, kept) sync(kept, out) sync(other, out) }",
+                placement);
+        cluster.spread(10);
+        cluster.open("in").putAll(items(20));
+        assertThatTakesComplete(cluster, 10);
+    }
+
+    @Test
+    void takesWaitForFarPutsThatOffersHadNoRoomFor() {
+        Lockstep cluster = new Lockstep(
+                "(in, other, out, right) { sync(in, m) sync(other, m) filter<\"value != 0\">(m, out) filter<\"value == 0\">(m, right) }",
+                "in=1 other=2 m=0 out=0 right=0");
+        cluster.spread(10);
+        cluster.open("in", "blocked").put(item(0));
+        Service writer = cluster.open("in");
+        Value large = Value.json('"' + "x".repeat(450_000) + '"');
+        LongStream.range(0, 30).forEach(_ -> writer.put(large));
+        assertThatTakesComplete(cluster, 30);
+    }
+
+    @Test
+    void readersOfABroadcastAreAnsweredWhileItsWriterIsCutOff() {
+        Lockstep cluster =
+                new Lockstep("(in, a, b, c) { sync(in, m) sync(m, a) sync(m, b) sync(m, c) }", "in=0 m=1 a=1 b=1 c=1");
+        List<Service> readers = List.of(cluster.open("a"), cluster.open("b"), cluster.open("c"));
+        readers.forEach(reader -> reader.takeAll(3));
+        cluster.open("in").putAll(items(3));
+        cluster.run(100);
+        cluster.host(0).paused = true;
+        cluster.run(2000);
+        readers.forEach(reader -> reader.session.take(4, 0));
+        cluster.run(500);
+        readers.forEach(reader -> assertThat(reader.hears()).endsWith("4 refused"));
+    }
+
+    private static void assertThatTakesComplete(Lockstep cluster, int count) {
+        cluster.run(1000);
+        Service reader = cluster.open("out");
+        reader.session.takeAll(1, count, 0);
+        cluster.run(3000);
+        assertThat(reader.completions()).isEqualTo(count);
+    }
+
+    private static List<Value> items(int count) {
+        return LongStream.range(0, count).mapToObj(Service::item).toList();
+    }
+}
