@@ -131,12 +131,13 @@ class ArchitectureTest {
                                 PRODUCT.get("dev.tidelock.engine.Host").getMethod("epochMillis", long.class),
                                 PRODUCT.get("dev.tidelock.engine.turn.Context").getMethod("epochMillis"))
                         .flatMap(method -> method.getAccessesToSelf().stream()))
-                .as("who asks for the time of day, which only dates items for reports and tells tickets apart")
+                .as("who asks for the time of day, which only dates items, tells tickets apart and ends tokens")
                 .extracting(access -> access.getOrigin().getOwner().getSimpleName() + "."
                         + access.getOrigin().getName())
                 .containsOnly(
                         "Context.epochMillis",
                         "AgeWatch.look",
+                        "Bearers.check",
                         "BufferEnd.oldestAgeMillis",
                         "Planner.value",
                         "Table.newSerial");
@@ -152,7 +153,9 @@ class ArchitectureTest {
                         "recovery",
                         "acceptsRollback",
                         "missesCopyOf",
-                        "chunks");
+                        "chunks",
+                        "isRevoked",
+                        "giveUpTerm");
     }
 
     private static boolean isOneOf(Pattern members, JavaAccess<?> access) {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,10 +59,10 @@ public final class Sample {
     }
 
     /** The different ones that fit a message. The last is always among them, and each of the others has a chance. */
-    public static List<Value> trim(Stream<Value> items, RandomGenerator random) {
+    public static List<Value> trim(Stream<Value> items, IntSupplier scatter) {
         List<Value> all = items.filter(each -> !each.isWithheld()).collect(Collectors.toCollection(ArrayList::new));
         if (all.stream().mapToLong(Value::size).sum() > MOST_BYTES) {
-            Collections.shuffle(all.subList(0, all.size() - 1), random);
+            Collections.rotate(all.subList(0, all.size() - 1), scatter.getAsInt());
         }
         List<Value> kept = new ArrayList<>();
         long bytes = 0;
@@ -99,11 +99,11 @@ public final class Sample {
     }
 
     /** What waits in the end's lanes, and the last put that gave up, since a writer that polls may never wait at the right moment. */
-    public List<Value> atHand(RandomGenerator random) {
+    public List<Value> atHand(IntSupplier scatter) {
         Stream<Value> waiting = Stream.iterate(end.first(), Objects::nonNull, lane -> lane.next)
                 .limit(MOST_ITEMS)
                 .flatMap(lane -> of(lane.cursor, lane.limit(), lane::item));
-        return trim(Stream.concat(Dated.at(unserved, end.history.advances).stream(), waiting), random);
+        return trim(Stream.concat(Dated.at(unserved, end.history.advances).stream(), waiting), scatter);
     }
 
     /** A put has timed out or been withdrawn. */

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A sample that the {@link Sampler} has now, or gets in a later turn. It has one listener. */
@@ -23,7 +23,7 @@ final class AwaitedItems {
     }
 
     /** One sample of all the parts, in their order. */
-    static AwaitedItems all(List<AwaitedItems> parts, RandomGenerator random) {
+    static AwaitedItems all(List<AwaitedItems> parts, IntSupplier scatter) {
         AwaitedItems whole = parts.isEmpty() ? of(List.of()) : new AwaitedItems();
         List<List<Value>> found = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
         whole.missingParts = parts.size();
@@ -32,7 +32,7 @@ final class AwaitedItems {
             parts.get(place).then(part -> {
                 found.set(place, part);
                 if (--whole.missingParts == 0) {
-                    whole.complete(Sample.trim(found.stream().flatMap(List::stream), random));
+                    whole.complete(Sample.trim(found.stream().flatMap(List::stream), scatter));
                 }
             });
         }

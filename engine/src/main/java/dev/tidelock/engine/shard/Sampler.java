@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import com.google.common.hash.Hashing;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.LiveEnd;
@@ -19,7 +20,6 @@ import dev.tidelock.model.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -42,7 +42,7 @@ final class Sampler {
     private final Map<String, KeyedBuffer> keyed;
     private final Buffers buffers;
     private final Map<Long, AwaitedItems> unanswered = new HashMap<>(0);
-    private final SplittableRandom random = new SplittableRandom(0);
+    private long draws;
 
     Sampler(LivePart part, Map<Integer, AssembledRegion> regions, Map<String, KeyedBuffer> keyed, Buffers buffers) {
         this.part = part;
@@ -95,7 +95,7 @@ final class Sampler {
             return AwaitedItems.of(sample.items());
         }
         long head = sample.head();
-        List<Value> atHand = sample.atHand(random);
+        List<Value> atHand = sample.atHand(this::scatter);
         if (sample.items().isEmpty()) {
             sample.set(atHand, head);
         }
@@ -135,7 +135,7 @@ final class Sampler {
                         .mapToObj(input -> through(buffer, input, depth)
                                 .map(items -> Forecast.of(definition, present, input, items)))
                         .toList(),
-                random);
+                this::scatter);
     }
 
     private AwaitedItems through(KeyedBuffer buffer, int input, int depth) {
@@ -168,12 +168,12 @@ final class Sampler {
     private AwaitedItems arrivals(LiveEnd sink, int depth) {
         var negotiation = ((AssembledRegion) sink.region).negotiation();
         var found = new AwaitedItems();
-        Runnable secondLook =
-                () -> negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream(), random)));
+        Runnable secondLook = () -> negotiation.findArrivals(
+                sink, (items, _) -> found.complete(Sample.trim(items.stream(), this::scatter)));
         negotiation.findArrivals(sink, (_, sources) -> {
             List<AwaitedItems> samples =
                     sources.stream().map(source -> ofSource(source, depth)).toList();
-            AwaitedItems.all(samples, random).then(_ -> secondLook.run());
+            AwaitedItems.all(samples, this::scatter).then(_ -> secondLook.run());
         });
         return found;
     }
@@ -188,10 +188,10 @@ final class Sampler {
         Sample sample = end.sample();
         return AwaitedItems.all(
                 List.of(
-                        AwaitedItems.of(Sample.trim(Sample.of(start, items.loadedEnd(), items::at), random)),
+                        AwaitedItems.of(Sample.trim(Sample.of(start, items.loadedEnd(), items::at), this::scatter)),
                         read(items, sample.nextWindow(start, items.end()), sample::endWindow),
                         read(items, items.end() - 1, limit -> limit)),
-                random);
+                this::scatter);
     }
 
     /** The items from an index on. {@code stop} is told where the chunk or the memory that holds them ends, and says where to stop. */
@@ -202,7 +202,8 @@ final class Sampler {
                     .limit(Sample.MOST_ITEMS)
                     .takeWhile(index -> items.unloadedAt(index) == null)
                     .count();
-            return AwaitedItems.of(Sample.trim(Sample.of(from, stop.applyAsLong(from + loaded), items::at), random));
+            return AwaitedItems.of(
+                    Sample.trim(Sample.of(from, stop.applyAsLong(from + loaded), items::at), this::scatter));
         }
         long origin = segment.origin();
         var read = new AwaitedItems();
@@ -217,13 +218,18 @@ final class Sampler {
                                         stop.applyAsLong(segment.start()
                                                 + segment.ownOf(all).size()),
                                         index -> all.get((int) (index - origin))),
-                                random)),
+                                this::scatter)),
                         () -> read.complete(List.of()));
         return read;
     }
 
+    /** The next of a row of scattered numbers, which is the same in every run. */
+    private int scatter() {
+        return Hashing.murmur3_32_fixed().hashLong(draws++).asInt();
+    }
+
     private AwaitedItems both(AwaitedItems older, AwaitedItems newer) {
-        return AwaitedItems.all(List.of(older, newer), random);
+        return AwaitedItems.all(List.of(older, newer), this::scatter);
     }
 
     private static Messages.Sampling.Builder about(LiveEnd end, int depth) {

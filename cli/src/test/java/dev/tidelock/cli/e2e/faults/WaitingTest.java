@@ -2,6 +2,7 @@ package dev.tidelock.cli.e2e.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -162,7 +163,9 @@ class WaitingTest {
             awaitSaved("out");
             awaitSaved("high");
         }
-        assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Refused);
+        assertThat(outcomes.getFirst().join()).isInstanceOf(Outcome.Refused.class);
+        // A refusal would use up the put's number.
+        assertThatThrownBy(outcomes.getLast()::join).hasMessageContaining("the session on tap/high is closed");
         assertThatTheMergerGives("low");
     }
 

@@ -1,0 +1,13 @@
+# What the fixes after 0.4.0 cost
+
+`benchmarks/cost --rate 450000 --warmup 30s --duration 30s` ran Quaymark on nine servers of one 32-core machine, for 0.4.0 and for 2cfc4f71 in turn. Later fixes have not been timed.
+
+| Run | 0.4.0: p50; p99 in ms | Held | With the fixes: p50; p99 | Held |
+|---|---|---|---|---|
+| 1 | 43; 123 | No | 30; 78 | Yes |
+| 2 | 28; 71 | Yes | 24; 67 | No |
+| 3 | 25; 61 | No | 25; 65 | Yes |
+
+Every run kept the rate, with no violation. Each took 1,750 to 1,810 s of processor time, on both sides. So no cost showed, though three short runs cannot show a small one.
+
+The host took 2.5 cores away in 0.4.0's first run. In the other two misses the slowest client's p99 was 272 and 293 ms, and with the fixes one second's p99 was 313.
