@@ -379,6 +379,7 @@ export class Session implements Listener {
   #isLeaving(): boolean {
     const since = this.#closingSince;
     if (since === undefined || this.#leaveAnswered || this.#ticks - since >= LEAVE_TICKS) return false;
+    if (this.#doneAtStop !== undefined) return true;
     if (this.atOpen === undefined) return !this.settings.resume;
     return toNumber(this.atOpen.nextSeq) === 1 && this.window.next === this.#firstSeq && !this.#mayForget();
   }

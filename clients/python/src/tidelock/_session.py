@@ -467,12 +467,14 @@ class Session:
         return self.options.forget_on_close and not self._closed_unopened and holds_nothing
 
     def _is_leaving(self) -> bool:
-        """The port keeps an unused name until it hears that its sessions have left.
+        """The port keeps an unused name, and saved puts, until it hears that its sessions have left.
 
         An opening may have reached it unanswered, so that goes on, unless it could end a later session.
         """
         if self.closing_since is None or self._leave_answered or self._ticks - self.closing_since >= _LEAVE_TICKS:
             return False
+        if self._done_at_stop is not None:
+            return True
         if not self.opened.is_set():
             return not self.options.resume
         return self.at_open.next_seq == 1 and self.window.next == self._first_seq and not self._may_forget()

@@ -537,13 +537,13 @@ final class Session implements Link.Listener {
     }
 
     /**
-     * The port keeps an unused name until it hears that its sessions have left. An opening may have reached it unanswered, so
+     * The port keeps an unused name, and saved puts, until it hears that its sessions have left. An opening may have reached it unanswered, so
      * that goes on, unless it could end a later session.
      */
     private boolean isLeaving() {
         boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;
         return isClosing()
-                && unused
+                && (unused || doneAtStop >= 0)
                 && !mayForget()
                 && !leaveAnswered
                 && ticker.ticks() - closingSinceTick < LEAVE_TICKS;

@@ -1,6 +1,6 @@
 package dev.tidelock.automaton.search;
 
-import java.util.SplittableRandom;
+import dev.tidelock.automaton.Scatter;
 import org.jspecify.annotations.Nullable;
 
 /** One level of a search: the mode of a pending atom, or which origin fires and how. It is used again and again. */
@@ -22,7 +22,7 @@ public final class Decision {
 
     /** If not null, it draws the order of the alternatives. */
     @Nullable
-    SplittableRandom shuffle;
+    Scatter shuffle;
 
     private final Flow flow;
     private final Circuit circuit;

@@ -1,9 +1,9 @@
 package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.Scatter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Search {
     private final List<Decision> decisions = new ArrayList<>();
     private final IntList seed = new IntList();
     private @Nullable Upstream upstream;
-    private @Nullable SplittableRandom shuffle;
+    private @Nullable Scatter shuffle;
     private int seedMode = Circuit.NONE;
     private boolean gaveUp;
     private int depth;
@@ -264,7 +264,7 @@ public final class Search {
                 && backjumps % BACKJUMPS_PER_SHUFFLE == 0
                 && seedMode != Circuit.NONE
                 && depth > 0) {
-            shuffle = new SplittableRandom(backjumps);
+            shuffle = new Scatter(backjumps);
             startOver();
             return true;
         }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.Scatter;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.model.Value;
 import java.lang.ref.SoftReference;
@@ -7,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -59,10 +59,10 @@ public final class Sample {
     }
 
     /** The different ones that fit a message. The last is always among them, and each of the others has a chance. */
-    public static List<Value> trim(Stream<Value> items, IntSupplier scatter) {
+    public static List<Value> trim(Stream<Value> items, Scatter scatter) {
         List<Value> all = items.filter(each -> !each.isWithheld()).collect(Collectors.toCollection(ArrayList::new));
         if (all.stream().mapToLong(Value::size).sum() > MOST_BYTES) {
-            Collections.rotate(all.subList(0, all.size() - 1), scatter.getAsInt());
+            Collections.rotate(all.subList(0, all.size() - 1), scatter.nextInt(all.size()));
         }
         List<Value> kept = new ArrayList<>();
         long bytes = 0;
@@ -99,7 +99,7 @@ public final class Sample {
     }
 
     /** What waits in the end's lanes, and the last put that gave up, since a writer that polls may never wait at the right moment. */
-    public List<Value> atHand(IntSupplier scatter) {
+    public List<Value> atHand(Scatter scatter) {
         Stream<Value> waiting = Stream.iterate(end.first(), Objects::nonNull, lane -> lane.next)
                 .limit(MOST_ITEMS)
                 .flatMap(lane -> of(lane.cursor, lane.limit(), lane::item));

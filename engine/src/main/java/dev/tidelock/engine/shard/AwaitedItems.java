@@ -1,12 +1,12 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.automaton.Scatter;
 import dev.tidelock.engine.end.Sample;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class AwaitedItems {
     }
 
     /** One sample of all the parts, in their order. */
-    static AwaitedItems all(List<AwaitedItems> parts, IntSupplier scatter) {
+    static AwaitedItems all(List<AwaitedItems> parts, Scatter scatter) {
         AwaitedItems whole = parts.isEmpty() ? of(List.of()) : new AwaitedItems();
         List<List<Value>> found = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
         whole.missingParts = parts.size();

@@ -1,6 +1,6 @@
 package dev.tidelock.engine.shard;
 
-import com.google.common.hash.Hashing;
+import dev.tidelock.automaton.Scatter;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
 import dev.tidelock.engine.end.LiveEnd;
@@ -42,7 +42,7 @@ final class Sampler {
     private final Map<String, KeyedBuffer> keyed;
     private final Buffers buffers;
     private final Map<Long, AwaitedItems> unanswered = new HashMap<>(0);
-    private long draws;
+    private final Scatter scatter = new Scatter(0);
 
     Sampler(LivePart part, Map<Integer, AssembledRegion> regions, Map<String, KeyedBuffer> keyed, Buffers buffers) {
         this.part = part;
@@ -95,7 +95,7 @@ final class Sampler {
             return AwaitedItems.of(sample.items());
         }
         long head = sample.head();
-        List<Value> atHand = sample.atHand(this::scatter);
+        List<Value> atHand = sample.atHand(scatter);
         if (sample.items().isEmpty()) {
             sample.set(atHand, head);
         }
@@ -135,7 +135,7 @@ final class Sampler {
                         .mapToObj(input -> through(buffer, input, depth)
                                 .map(items -> Forecast.of(definition, present, input, items)))
                         .toList(),
-                this::scatter);
+                scatter);
     }
 
     private AwaitedItems through(KeyedBuffer buffer, int input, int depth) {
@@ -168,12 +168,12 @@ final class Sampler {
     private AwaitedItems arrivals(LiveEnd sink, int depth) {
         var negotiation = ((AssembledRegion) sink.region).negotiation();
         var found = new AwaitedItems();
-        Runnable secondLook = () -> negotiation.findArrivals(
-                sink, (items, _) -> found.complete(Sample.trim(items.stream(), this::scatter)));
+        Runnable secondLook = () ->
+                negotiation.findArrivals(sink, (items, _) -> found.complete(Sample.trim(items.stream(), scatter)));
         negotiation.findArrivals(sink, (_, sources) -> {
             List<AwaitedItems> samples =
                     sources.stream().map(source -> ofSource(source, depth)).toList();
-            AwaitedItems.all(samples, this::scatter).then(_ -> secondLook.run());
+            AwaitedItems.all(samples, scatter).then(_ -> secondLook.run());
         });
         return found;
     }
@@ -188,10 +188,10 @@ final class Sampler {
         Sample sample = end.sample();
         return AwaitedItems.all(
                 List.of(
-                        AwaitedItems.of(Sample.trim(Sample.of(start, items.loadedEnd(), items::at), this::scatter)),
+                        AwaitedItems.of(Sample.trim(Sample.of(start, items.loadedEnd(), items::at), scatter)),
                         read(items, sample.nextWindow(start, items.end()), sample::endWindow),
                         read(items, items.end() - 1, limit -> limit)),
-                this::scatter);
+                scatter);
     }
 
     /** The items from an index on. {@code stop} is told where the chunk or the memory that holds them ends, and says where to stop. */
@@ -202,8 +202,7 @@ final class Sampler {
                     .limit(Sample.MOST_ITEMS)
                     .takeWhile(index -> items.unloadedAt(index) == null)
                     .count();
-            return AwaitedItems.of(
-                    Sample.trim(Sample.of(from, stop.applyAsLong(from + loaded), items::at), this::scatter));
+            return AwaitedItems.of(Sample.trim(Sample.of(from, stop.applyAsLong(from + loaded), items::at), scatter));
         }
         long origin = segment.origin();
         var read = new AwaitedItems();
@@ -218,18 +217,13 @@ final class Sampler {
                                         stop.applyAsLong(segment.start()
                                                 + segment.ownOf(all).size()),
                                         index -> all.get((int) (index - origin))),
-                                this::scatter)),
+                                scatter)),
                         () -> read.complete(List.of()));
         return read;
     }
 
-    /** The next of a row of scattered numbers, which is the same in every run. */
-    private int scatter() {
-        return Hashing.murmur3_32_fixed().hashLong(draws++).asInt();
-    }
-
     private AwaitedItems both(AwaitedItems older, AwaitedItems newer) {
-        return AwaitedItems.all(List.of(older, newer), this::scatter);
+        return AwaitedItems.all(List.of(older, newer), scatter);
     }
 
     private static Messages.Sampling.Builder about(LiveEnd end, int depth) {

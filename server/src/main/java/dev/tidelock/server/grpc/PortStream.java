@@ -112,6 +112,7 @@ final class PortStream extends ServerCall.Listener<Request> {
         try {
             var grants = accessGrant.grants();
             RequestMarshaller.requireWithinLimit(request);
+            reconnects &= !request.getLeave();
             if (feed != null) {
                 throw Failure.BAD_REQUEST.because("a feed takes no requests");
             } else if (client == null && request.getOpen().hasFeed()) {
