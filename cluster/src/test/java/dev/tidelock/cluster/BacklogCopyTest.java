@@ -87,6 +87,10 @@ class BacklogCopyTest {
                         ? cluster.admin().move(new Move("long", target, false))
                         : cluster.deploy("long", LONG_QUEUE.formatted(2000), at("*", target.substring(0, 1))));
                 gate.awaitWrite();
+                // The undeploy will wait for the chunks of these outcomes.
+                while (taken < ITEMS / 2) {
+                    assertThat(reader.take().equals(item(++taken))).isTrue();
+                }
                 Waiting.sleep(Duration.ofSeconds(4));
 
                 undeploy =
@@ -95,8 +99,9 @@ class BacklogCopyTest {
                         Waiting.done(last, Duration.ofSeconds(2));
                         last = meanwhile(reader::take)) {
                     assertThat(++taken).isLessThan(ITEMS);
-                    Waiting.sleep(Duration.ofMillis(taken < ITEMS / 4 ? 0 : 750));
+                    Waiting.sleep(Duration.ofSeconds(1));
                 }
+                assertThat(undeploy).isNotDone();
             }
             undeploy.join();
             cluster.deploy("long", QUEUE);
