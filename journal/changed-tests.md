@@ -253,3 +253,20 @@ A model reviewer read these, and ran none against a planted bug. It had written 
 | `failover_many_clients` takes its limit as an option. | The default is the same, and is now a `fixed` case. |
 | `figures_mislead` deploys with `--max-bytes`. | The default limit that it filled is gone. Its assertion is the same. |
 | `large_chunks_stop_restore` and `small_follower_of_large_leader` | Both have a harder load. |
+
+## From 0.4.0 to 65dd5c7b
+
+Independent models that wrote none of the changes read them. No test file was deleted, and no case left cases.txt.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `InheritanceTest` | About seven groups of accepted edits are now refused. | As strict for safety. Not each old assertion was shown to be wrong; the README lists the harmless refusals. |
+| `BalancingTest` | `top` must list a move at some time, and the logs are read too. | The old test was wrong, since a new leader empties that list. |
+| `ArchitectureTest` | Tokens may read the time of day, and a host has two more methods. | The lists are still exact. |
+| `WaitingTest.aLibraryThatIsClosedWithdraws` | A named writer's put fails as closed, where it was refused. | Its check of the withdrawal is unchanged, and found a bug. |
+| `SealedOutcomesTest`, merged backlogs (new) | A new workload, and 500 reads in place of 250. | Two reviewers called it looser. Its author's reason: the first form passed without the fix, and this one takes 281 reads with it and 978 without. |
+| `CellFailures` | It forbids emptying a total. | It shared a class with the engine, and now has its own code again. |
+| `Fates.areCertain` | It no longer rejects some true histories. | Right, but no test has a false history of a buffered join, or a floor on the mixed seeds that are decided. |
+| `AgreementTest`, `Reference`, `RandomRewiringTest` | More is checked. | Stricter. |
+
+Four fixes changed what is promised: a letter can stay after an unsafe change, a saved request ends with its token, closing a named writer refuses nothing, and a timeout of 0 at a split buffer takes a round trip.

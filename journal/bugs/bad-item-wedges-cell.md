@@ -4,7 +4,7 @@
 
 **Cause.** A cell counted as the atom's own state unless an input filled it directly, and no rule added to it.
 
-**Fixed in part.** `ItemCells` follows items from cell to cell, for the engine and for `verify`.
+**Fixed in part.** `ItemCells` follows items from cell to cell. `verify` does so by code of its own.
 
 **Still open** for a total whose very first item is bad. Counting a cell as holding items if a rule fills it when empty was built, and passed the script.
 But a read that divides by a total of 0 then erased that total again (`BlameTest.aRunningTotalOutlivesAFailureThatReadsNothingElse`), and wrong sums are worse than a wait.

@@ -4,7 +4,6 @@ import dev.tidelock.automaton.cel.Equality;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Expressions;
 import dev.tidelock.model.Guard;
-import dev.tidelock.model.ItemCells;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;

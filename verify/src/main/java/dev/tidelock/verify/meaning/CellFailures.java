@@ -3,7 +3,6 @@ package dev.tidelock.verify.meaning;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidelock.model.Guard;
-import dev.tidelock.model.ItemCells;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +211,37 @@ public final class CellFailures {
     }
 
     private boolean holdsItems(Cell cell) {
-        return ItemCells.of(((Primitive.Rules) wiring.primitive(cell.channel())).rules())
-                .get(cell.index());
+        return isRefilled(((Primitive.Rules) wiring.primitive(cell.channel())).rules(), cell.index(), new HashSet<>());
+    }
+
+    /** Whether an input's item can get into the cell, though it and the cells on the way were emptied. A total never counts. */
+    private static boolean isRefilled(List<Rule> rules, int cell, Set<Integer> seen) {
+        Term self = new Term.Memory(cell);
+        if (!seen.add(cell)
+                || rules.stream().flatMap(rule -> sources(rule, cell)).anyMatch(self::equals)) {
+            return false;
+        }
+        Set<Guard> ifEmpty = Set.of(new Guard.Equal(self, new Term.Empty()), new Guard.Equal(new Term.Empty(), self));
+        boolean inRing = comesFrom(rules, cell, cell, new HashSet<>());
+        return rules.stream()
+                .filter(rule -> !inRing || rule.guards().stream().anyMatch(ifEmpty::contains))
+                .flatMap(rule -> sources(rule, cell))
+                .anyMatch(term -> term instanceof Term.Input
+                        || (term instanceof Term.Memory(int other) && isRefilled(rules, other, seen)));
+    }
+
+    private static boolean comesFrom(List<Rule> rules, int cell, int origin, Set<Integer> seen) {
+        return seen.add(cell)
+                && rules.stream()
+                        .flatMap(rule -> sources(rule, cell))
+                        .anyMatch(term -> term instanceof Term.Memory(int other)
+                                && (other == origin || comesFrom(rules, other, origin, seen)));
+    }
+
+    /** The terms from which the rule makes a new content for the cell. */
+    private static Stream<Term> sources(Rule rule, int cell) {
+        return rule.updates().stream()
+                .filter(update -> update.target() == cell && !update.term().equals(new Term.Memory(cell)))
+                .flatMap(update -> RuleScope.parts(update.term()));
     }
 }

@@ -1,5 +1,8 @@
-package dev.tidelock.model;
+package dev.tidelock.automaton.search;
 
+import dev.tidelock.model.Guard;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -9,7 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Tells the cells of an atom that hold items from those that are its own state, which no put could replace if they were emptied. */
-public final class ItemCells {
+final class ItemCells {
     private record Update(int target, boolean readsInput, BitSet readsCells, boolean onlyIfEmpty) {}
 
     private ItemCells() {}
@@ -18,7 +21,7 @@ public final class ItemCells {
      * A cell holds items if a rule fills it from an input, or from another such cell, and none computes it from its own content.
      * Where content can come back through other cells, that rule must be for when the cell is empty.
      */
-    public static BitSet of(List<Rule> rules) {
+    static BitSet of(List<Rule> rules) {
         List<Update> updates = rules.stream()
                 .flatMap(rule -> rule.updates().stream()
                         .filter(update -> !update.term().equals(new Term.Memory(update.target())))
