@@ -59,7 +59,7 @@ public interface Ends {
     /**
      * Whether a limit keeps an item from that ready sink, which is then not {@linkplain #certain certain}. Its automaton is woken when that may have changed.
      *
-     * @param origin the end that the item comes from, or negative
+     * @param origin an end that goes into the item, or negative
      * @param item null if it is not known
      */
     default boolean keepsOut(int sink, int origin, @Nullable Value item) {

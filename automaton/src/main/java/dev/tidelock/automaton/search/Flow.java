@@ -59,6 +59,9 @@ final class Flow {
     /** For each terminal, one that it is known to need. So the sources of a barrier do not each walk all of it. */
     private final int[] required;
 
+    /** Null until an item meets a limit. */
+    private @Nullable ClosedSinks closedSinks;
+
     private boolean conflicted;
     private int conflict;
     private int spread;
@@ -105,6 +108,9 @@ final class Flow {
 
     void reset() {
         colouring.reset();
+        if (closedSinks != null) {
+            closedSinks.reset();
+        }
         base = null;
         blamelessError = null;
         forcedLossy = Circuit.NONE;
@@ -239,8 +245,9 @@ final class Flow {
         int atom = circuit.atomOf[wire];
         switch (circuit.kind[atom]) {
             case SINK -> {
-                if (usable(atom) && !keepsOut(atom, node)) {
+                if (usable(atom)) {
                     colouring.setMode(atom, 0, cause);
+                    judgeLimit(atom);
                 } else {
                     fail(cause, node);
                 }
@@ -285,17 +292,27 @@ final class Flow {
         }
     }
 
-    private boolean keepsOut(int sink, int node) {
-        int origin = colouring.origin[node] < circuit.ends ? colouring.origin[node] : Circuit.NONE;
-        Value item = colouring.value(node);
-        if (sink >= circuit.ends || !view.keepsOut(sink, origin, View.unknown(item) ? null : item)) {
-            return false;
+    /** Fails if a limit keeps out the item that has reached the sink. */
+    void judgeLimit(int sink) {
+        if (sink < circuit.ends && keepsOut(sink, colouring.origin[circuit.firstNode(sink)])) {
+            if (closedSinks == null) {
+                closedSinks = new ClosedSinks(this);
+            }
+            closedSinks.judge(sink);
         }
-        colouring.reads.add(sink);
-        if (origin != Circuit.NONE) {
-            colouring.reads.add(origin);
+    }
+
+    boolean keepsOut(int sink, int origin) {
+        Value item = colouring.value(circuit.firstNode(sink));
+        return view.keepsOut(sink, origin < circuit.ends ? origin : Circuit.NONE, View.unknown(item) ? null : item);
+    }
+
+    /** Judges what had to wait until every need was met. Returns false on a conflict. */
+    boolean conclude() {
+        if (closedSinks != null) {
+            closedSinks.judgePostponed();
         }
-        return true;
+        return !conflicted;
     }
 
     private boolean mustPass(int atom) {

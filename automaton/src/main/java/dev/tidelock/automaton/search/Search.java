@@ -188,11 +188,12 @@ public final class Search {
             if (atom == Circuit.NONE && decidesOptions) {
                 atom = colouring.openOption();
             }
-            if (atom == Circuit.NONE) {
+            if (atom != Circuit.NONE) {
+                push().forPending(atom, Circuit.NONE);
+                takeFirstAlternative();
+            } else if (flow.conclude()) {
                 return true;
             }
-            push().forPending(atom, Circuit.NONE);
-            takeFirstAlternative();
         }
     }
 

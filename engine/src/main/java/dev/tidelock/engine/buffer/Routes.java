@@ -7,6 +7,8 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  */
 final class Routes {
     private enum Mark {
-        /** Its items can become dead letters of which there are many. */
+        /** Its items can become dead letters that have outgrown the limit. */
         BEFORE_LETTERS,
         AFTER_BACKLOG,
         AFTER_JOIN,
@@ -56,7 +58,6 @@ final class Routes {
     private final Map<String, Holder> holders = new LinkedHashMap<>();
     private final Set<Place> exits = new HashSet<>();
     private final Set<String> joins = new HashSet<>();
-    private final Set<String> deadLetters = new HashSet<>();
 
     /** By a name that the other part has too. */
     private final Map<String, Place> shared = new LinkedHashMap<>();
@@ -74,17 +75,34 @@ final class Routes {
         part.fragments().forEach(this::add);
     }
 
-    /** @param wereLong holders whose items count as a backlog, though they have passed most of them on */
-    static Found find(Part part, Set<String> areLong, Set<String> wereLong, List<String> othersMarks) {
-        return areLong.isEmpty() && othersMarks.isEmpty()
-                ? Found.NONE
-                : new Routes(part).find(areLong, wereLong, new HashSet<>(othersMarks));
+    /** The part's buffers of dead letters. */
+    static Set<String> deadLetters(Part part) {
+        Set<String> names = new HashSet<>();
+        for (Fragment fragment : part.fragments()) {
+            boolean isOutlet = fragment.ends().stream()
+                    .anyMatch(end -> end.kind() == End.Kind.TAKE && end.name().equals(Connector.DEAD_LETTER));
+            fragment.ends().stream()
+                    .filter(end -> isOutlet || (end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE))
+                    .forEach(end -> names.add(Buffer.nameAt(end.name())));
+        }
+        return Set.copyOf(names);
     }
 
-    private Found find(Set<String> areLong, Set<String> wereLong, Set<String> heard) {
+    /**
+     * @param wereLong holders whose items count as a backlog, though they have passed most of them on
+     * @param overgrown buffers of dead letters that are to get no more from new items
+     */
+    static Found find(
+            Part part, Set<String> areLong, Set<String> wereLong, Set<String> overgrown, List<String> othersMarks) {
+        return areLong.isEmpty() && othersMarks.isEmpty()
+                ? Found.NONE
+                : new Routes(part).find(areLong, wereLong, overgrown, new HashSet<>(othersMarks));
+    }
+
+    private Found find(Set<String> areLong, Set<String> wereLong, Set<String> overgrown, Set<String> heard) {
         spread(
                 Mark.BEFORE_LETTERS,
-                entrances(areLong.stream().filter(deadLetters::contains)),
+                entrances(overgrown.stream()),
                 heard,
                 place -> exits.contains(place) ? Stream.empty() : place.previous.stream());
         Set<Place> longJoins =
@@ -143,17 +161,12 @@ final class Routes {
         List<Place> nodes =
                 Stream.generate(this::newPlace).limit(fragment.nodes().size()).toList();
         Place failures = newPlace();
-        boolean givesLetters = fragment.ends().stream()
-                .anyMatch(end -> end.kind() == End.Kind.TAKE && end.name().equals(Connector.DEAD_LETTER));
         for (End end : fragment.ends()) {
             String name = Buffer.nameAt(end.name());
             if (end.kind() == End.Kind.PUSH) {
                 (end.node() == End.NO_NODE ? failures : nodes.get(end.node())).leadTo(holder(name).entrance);
             } else if (end.kind() == End.Kind.POP) {
                 holder(name).exit.leadTo(nodes.get(end.node()));
-            }
-            if (givesLetters || (end.kind() == End.Kind.PUSH && end.node() == End.NO_NODE)) {
-                deadLetters.add(name);
             }
         }
         for (Cut cut : fragment.cuts()) {
@@ -168,18 +181,43 @@ final class Routes {
         for (Fragment.Atom atom : fragment.atoms()) {
             Place channel = newPlace();
             atom.inputs().forEach(node -> nodes.get(node).leadTo(channel));
-            if (!takesResults(atom.primitive())) {
+            if (atom.primitive() instanceof Primitive.Rules rules) {
+                List<Holder> cells = atom.cells().stream()
+                        .map(end ->
+                                holder(Buffer.nameAt(fragment.ends().get(end).name())))
+                        .toList();
+                cells.forEach(cell -> cell.exit.leadTo(channel));
+                List<Place> inputs = atom.inputs().stream().map(nodes::get).toList();
+                List<Place> outputs = atom.outputs().stream().map(nodes::get).toList();
+                rules.rules().forEach(rule -> add(rule, inputs, outputs, cells));
+            } else if (!takesResults(atom.primitive())) {
                 atom.outputs().forEach(node -> channel.leadTo(nodes.get(node)));
             }
             if (mayFail(atom.primitive())) {
                 channel.leadTo(failures);
             }
-            for (int end : atom.cells()) {
-                Holder cell = holder(Buffer.nameAt(fragment.ends().get(end).name()));
-                channel.leadTo(cell.entrance);
-                cell.exit.leadTo(channel);
-            }
         }
+    }
+
+    private static void add(Rule rule, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
+        for (Rule.Assignment output : rule.outputs()) {
+            sources(output.term(), rule, inputs, cells).forEach(source -> source.leadTo(outputs.get(output.target())));
+        }
+        for (Rule.Assignment update : rule.updates()) {
+            sources(update.term(), rule, inputs, cells)
+                    .forEach(source -> source.leadTo(cells.get(update.target()).entrance));
+        }
+    }
+
+    /** What a term is made from, so not a token that only opens a gate. A constant stands for the items that its rule takes. */
+    private static Stream<Place> sources(Term term, Rule rule, List<Place> inputs, List<Holder> cells) {
+        return switch (term) {
+            case Term.Input(int index) -> Stream.of(inputs.get(index));
+            case Term.Memory(int cell) -> Stream.of(cells.get(cell).exit);
+            case Term.Cel cel -> cel.arguments().stream().flatMap(argument -> sources(argument, rule, inputs, cells));
+            case Term.Constant _ -> rule.inputs().stream().map(inputs::get);
+            case Term.Empty _ -> Stream.empty();
+        };
     }
 
     /** A result ends work, so its way stays open. */

@@ -29,6 +29,9 @@ public final class BacklogQuota {
     /** What a part may add before its host has heard from the other parts, as a share of the connector's limit. */
     private static final int FIRST_SHARE = 64;
 
+    /** What jobs' results, or dead letters, may add to a connector that is at its limit, as a share of it. */
+    private static final int EXCESS_SHARE = 8;
+
     /** Once a buffer may keep less than this, a disk is well into its reserve. */
     private static final long LEAST_DISK_BYTES = 16 << 20;
 
@@ -62,7 +65,7 @@ public final class BacklogQuota {
         shortBytes = Math.min(
                 Limits.MODEST_BYTES,
                 maxBytes / SHORT_BUFFERS_SHARE / Math.max(1, part.buffers().size()));
-        mostBytesForWork = LongMath.saturatedAdd(maxBytes, maxBytes / 8 + SLACK_BYTES);
+        mostBytesForWork = LongMath.saturatedAdd(maxBytes, maxBytes / EXCESS_SHARE + SLACK_BYTES);
         mostBytesForMoves = LongMath.saturatedMultiply(2, LongMath.saturatedAdd(maxBytes, SLACK_BYTES));
         partBytes = isSpread && isLimited() ? Math.min(maxBytes, heldBytes(store) + maxBytes / FIRST_SHARE) : maxBytes;
     }
@@ -103,7 +106,11 @@ public final class BacklogQuota {
     public void add(long moreBytes) {
         long before = bytes;
         bytes += moreBytes;
-        if (isLimited() && (hasCrossed(partBytes, before) || hasCrossed(mostBytesForWork - othersBytes, before))) {
+        boolean growsPastLimit = moreBytes > 0 && bytes >= partBytes;
+        if (isLimited()
+                && (growsPastLimit
+                        || hasCrossed(partBytes, before)
+                        || hasCrossed(mostBytesForWork - othersBytes, before))) {
             review.schedule();
         }
     }
@@ -148,6 +155,11 @@ public final class BacklogQuota {
     public boolean hasRoomForResults(EndStore buffer) {
         return !isPast(mostBytesForWork, buffer)
                 && !isTooMuchForDisk(buffer.items().diskBytes());
+    }
+
+    /** What dead letters may grow to that held so much when the connector reached its limit. */
+    public long mostLetterBytes(long bytesAtLimit) {
+        return Math.min(maxBytes, bytesAtLimit + maxBytes / EXCESS_SHARE);
     }
 
     /** Whether that buffer takes no item at all. Only steps that multiply or enlarge items bring a connector so far. */

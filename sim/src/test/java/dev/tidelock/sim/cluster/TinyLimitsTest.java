@@ -55,6 +55,15 @@ class TinyLimitsTest {
             return readers.getLast();
         }
 
+        /** Puts 200 items of 1,000 bytes at {@code in}, of which the limit must hold some back. */
+        Service fill() {
+            Service in = cluster.open("in");
+            IntStream.range(0, 200).forEach(number -> in.put(item(number, 1000)));
+            pass(2000, () -> {});
+            assertThat(in.completions()).isBetween(1, 199);
+            return in;
+        }
+
         long heldBytes() {
             return cluster.shards().stream()
                     .flatMap(shard -> cluster.host(shard).engine.admin().backlogUses().stream())
@@ -222,6 +231,89 @@ class TinyLimitsTest {
         shard.pass(100, () -> {});
 
         assertThat(out.taken).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 x=1 verdict=2 y=2 z=0 out=0"})
+    void anItemThatIsCombinedWithAPutMovesOn(String placement) {
+        Limited shard = new Limited(
+                "(in, verdict, out) { sync(in, e) fifo<100000>(e, x) binop<\"[a, b]\">(x, verdict, y) fifo<10>(y, z) "
+                        + "filter<\"value[1]\">(z, out) filter<\"!value[1]\">(z, w) transformer<\"value[0]\">(w, e) }",
+                placement,
+                100_000);
+        Service in = shard.fill();
+
+        Service verdict = shard.cluster.open("verdict");
+        IntStream.range(0, 200).forEach(_ -> verdict.put(Value.json("true")));
+        Service out = shard.read("out");
+        shard.pass(8000, () -> {});
+
+        assertThat(out.taken).hasSize(in.completions()).hasSize(200);
+    }
+
+    /** The large tokens make their own buffer long. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 200})
+    void anItemThatLeavesSendsItsTokenBack(int tokenBytes) {
+        Limited shard = new Limited(
+                "(in, out) { gate(in, t, e) fifo<9999>(e, x) tap(x, out, u) fifo1(u, v) filter<\"true\">(v, w) fifo<9999>(w, t) } "
+                        + "gate(a?, t?, b!) { #RBA {a, b} b = a  {a, t, b} b = a } "
+                        + "tap(a?, b!, t!) { #RBA {a, b, t} b = a, t = " + Loads.text(tokenBytes) + " }",
+                "",
+                100_000);
+        shard.fill();
+
+        Service out = shard.read("out");
+        shard.pass(3000, () -> {});
+
+        assertThat(out.taken).hasSize(200);
+    }
+
+    @Test
+    void spareTokensLetNoWriterPastTheLimit() {
+        Limited shard = new Limited(
+                "(in, credit, out) { gate(in, t, e) fifo<9999>(e, x) sync(x, out) "
+                        + "transformer<\"1\">(x, u) sync(credit, u) fifo<9999>(u, t) } gate(a?, t?, b!) { #RBA {a, t, b} b = a }",
+                "",
+                100_000);
+        Service credit = shard.cluster.open("credit");
+        IntStream.range(0, 200).forEach(_ -> credit.put(Value.json("1")));
+
+        assertThat(shard.fill().completions()).isLessThan(110);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 60_000})
+    void anEarlierDeadLetterKeepsNoPartnerOut(int letterBytes) {
+        Limited shard = new Limited(
+                "(in, replies, out, late) { sync(in, x[1]) fifo<100>(replies, x[2]) join<\"value.n\", \"1h\", 9999>(x[1..2], out, late) }",
+                "",
+                100_000);
+        Service replies = shard.cluster.open("replies");
+        replies.put(Value.json("{\"pad\":%s}".formatted(Loads.text(letterBytes))));
+        shard.pass(100, () -> {});
+        int groups = shard.fill().completions();
+
+        IntStream.range(0, groups).forEach(number -> replies.put(item(number, 10)));
+        Service out = shard.read("out");
+        shard.pass(3000, () -> {});
+
+        assertThat(out.taken).hasSize(groups);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 x=1 out=2"})
+    void aWriterOfBadItemsIsHeldBack(String placement) {
+        Limited shard = new Limited("(in, out) { fifo1(in, x) filter<\"value.none\">(x, out) }", placement, 100_000);
+        shard.read("out");
+        Service in = shard.cluster.open("in");
+        shard.pass(3000, () -> {
+            if (shard.cluster.millis() % 10 == 0) {
+                in.put(item(0, 1000));
+            }
+        });
+
+        assertThat(shard.heldBytes()).isBetween(100_000L, 140_000L);
     }
 
     private static List<String> names(CharSequence body, String pattern) {
