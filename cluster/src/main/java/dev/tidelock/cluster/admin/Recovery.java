@@ -78,7 +78,7 @@ final class Recovery {
     /** It also finishes earlier calls, whose server may have died once their shards ran. */
     private Membership.Recovered finish(Membership.Recover request, List<RecoveryPlan> done) {
         Membership.Recovered reply = reply(request.server(), done);
-        if (request.all() && !reply.connectors().isEmpty()) {
+        if (request.all() && request.confirm() && !reply.connectors().isEmpty()) {
             leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(reply.connectors()), MEND_PATIENCE);
         }
         return reply;

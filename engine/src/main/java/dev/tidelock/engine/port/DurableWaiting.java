@@ -153,6 +153,9 @@ final class DurableWaiting {
                 seq++;
             }
             if (seq == first) {
+                if (terms != null) {
+                    saveToken(seq);
+                }
                 seq++;
             } else {
                 write(first, seq - 1, terms);
@@ -222,14 +225,18 @@ final class DurableWaiting {
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
         int end = lane.port.store.index();
         if (terms != null) {
-            Bearer bearer = lane.waiting.sessions(lastSeq).getLast().bearer();
-            lane.setNote(Effect.Note.TOKEN, bearer == null ? 0 : bearer.id());
-            lane.setNote(Effect.Note.TOKEN_EXPIRY, bearer == null ? 0 : bearer.expiresMillis());
+            saveToken(lastSeq);
         }
         lane.part.write(
                 terms == null
                         ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)
                         : new Effect.Await(end, lane.id, firstSeq, lastSeq, terms));
         context.hurryRecord();
+    }
+
+    private void saveToken(long seq) {
+        Bearer bearer = lane.waiting.sessions(seq).getLast().bearer();
+        lane.setNote(Effect.Note.TOKEN, bearer == null ? 0 : bearer.id());
+        lane.setNote(Effect.Note.TOKEN_EXPIRY, bearer == null ? 0 : bearer.expiresMillis());
     }
 }

@@ -70,6 +70,16 @@ class SentAwayTest {
     }
 
     @Test
+    void aRepeatWithANewTokenOutlivesTheOldOne() throws IOException {
+        saveTake(new Bearer(TOKEN, Long.MAX_VALUE), Parting.BROKEN_CONNECTION);
+        saveTake(new Bearer(TOKEN + 1, Long.MAX_VALUE), Parting.RESTART);
+        cluster.hostOf("out").machine.revokedToken = TOKEN;
+        cluster.run(250);
+        assertThat(put().hears()).containsExactly("1 completed");
+        assertThatATakeGetsTheItem();
+    }
+
+    @Test
     void norInANewLeadersFirstTurn() throws IOException {
         saveTake(new Bearer(TOKEN, Long.MAX_VALUE), Parting.RESTART);
         cluster.hostOf("out").machine.revokedToken = TOKEN;
