@@ -63,3 +63,12 @@ One run each, on three servers.
 | Snapshots of many backlogs overrun the disk's reserve. | 40 queues on volumes of 1,200 MiB: the writer was held with 210 MB free, and all 15,425 items came. |
 | Kept takes pin chunks until the disk is full. | About 2,000 scattered takes without `done`, on 800 MiB: 445 MB stayed free, and a neighbour went on. |
 | An HTTP batch that only repeats kept takes gets no answer. | 192 batches of 11 to 237 items of 3 KB were all answered. There was no restore, after which it had been seen. |
+
+## An independent check
+
+A model that wrote none of this agreed on two rolled-back disks, an item with a token's bytes, and a lost reading shard. It did not accept the rest as impossible:
+
+- A given-up site that serves after a restart is a choice for availability.
+- A random mark for each shard was not considered for a forgotten shard's id.
+- A fork without marks need only be detected to stop its shard.
+- For a catalog that is recovered in a change, and for two crashes at once, fixes are left to try.

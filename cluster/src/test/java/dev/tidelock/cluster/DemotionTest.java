@@ -7,6 +7,7 @@ import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,21 @@ class DemotionTest {
             cluster.awaitStatus(status -> leads(status, "a1"));
 
             assertThat(cluster.admin().during(call).demote(demotion).message()).doesNotContain("no other copy");
+        }
+    }
+
+    @Test
+    void streamsHearOfTheHandoverOfADrain() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "a2")) {
+            int shard = cluster.shardLedBy("a1");
+            var heard = new AtomicBoolean();
+            var _ = Objects.requireNonNull(cluster.member("a1").leadership(shard))
+                    .onSuccessor("any", _ -> heard.set(true));
+
+            cluster.admin().drain(new Membership.Drain("a1", false));
+
+            cluster.awaitStatus(status -> !leads(status, "a1"));
+            assertThat(heard).isTrue();
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -58,6 +59,9 @@ public final class Copy implements LocalCopy {
 
     /** How long a neighbour that is within reach may take to elect a leader and answer. */
     private static final Duration NEIGHBOUR_PATIENCE = Duration.ofSeconds(10);
+
+    /** A leader that cannot commit must still be able to give way. */
+    private static final Duration HANDOVER_PATIENCE = Duration.ofMillis(250);
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
@@ -159,6 +163,20 @@ public final class Copy implements LocalCopy {
 
     public Group group() {
         return group.join();
+    }
+
+    /** Gives the lead away once the log names the streams that this will redirect, so that the successor waits for them. */
+    CompletableFuture<Void> handOver(String next) {
+        EngineHost current = host();
+        Server successor = context.view().get().server(next);
+        if (current == null || successor == null) {
+            return group().transferLeadership(next);
+        }
+        current.beginHandover(successor);
+        return current.commit()
+                .completeOnTimeout(false, HANDOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenComposeAsync(_ -> group().transferLeadership(next))
+                .whenComplete((_, _) -> current.endHandover());
     }
 
     StateMachine machine() {

@@ -102,7 +102,7 @@ final class Demotions implements AutoCloseable {
             transfers.put(
                     shard.id(),
                     warm.completeOnTimeout(false, Handovers.WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                            .thenComposeAsync(_ -> copy.group().transferLeadership(next)));
+                            .thenComposeAsync(_ -> copy.handOver(next)));
         });
     }
 

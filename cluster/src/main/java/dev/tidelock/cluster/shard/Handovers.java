@@ -129,8 +129,7 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
-            state.transfer = prepare(catalog, copy, preferred)
-                    .thenComposeAsync(_ -> copy.group().transferLeadership(preferred));
+            state.transfer = prepare(catalog, copy, preferred).thenComposeAsync(_ -> copy.handOver(preferred));
         }
     }
 

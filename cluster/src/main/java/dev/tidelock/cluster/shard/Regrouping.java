@@ -71,7 +71,7 @@ public final class Regrouping {
         Optional<String> successor = Handovers.successor(self, report, shard.target());
         if (!shard.target().contains(self) && successor.isPresent()) {
             // A leader cannot remove itself.
-            Waiting.result(copy.group().transferLeadership(successor.get()));
+            Waiting.result(copy.handOver(successor.get()));
             throw Waiting.unavailable("server " + successor.get() + " leads now");
         }
         Set<String> members = new HashSet<>(shard.target());

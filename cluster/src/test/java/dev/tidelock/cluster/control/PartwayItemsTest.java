@@ -61,6 +61,24 @@ class PartwayItemsTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            , w, r, f | jobs<"value", "1h", 3, 1>(m, w, r, out, f)
+            '' | sync(m, out) fifofull<"t">(u, t) syncdrain(m, t) delay<"1s", 1>(t, u)
+            """)
+    void whatFollowsAMergeKeepsNoOrderBeforeIt(String ports, String tail) {
+        String lanes = "main(in, out" + ports
+                + ") { filter<\"value <= %d\">(in, a) fifo1(a, m) filter<\"value > %<d\">(in, b) fifo1(b, m) " + tail
+                + " }";
+
+        assertThat(Bequest.of(lanes.formatted(5), lanes.formatted(2), "a->m")
+                        .inheritance
+                        .losses())
+                .singleElement()
+                .asString()
+                .contains("pass them");
+    }
+
     @Test
     void aRefusalKeepsWhatIsKnownOfTheLetters() {
         Definition running = Bequest.define(ROW.formatted("sync", "sync", "bad"));

@@ -70,19 +70,19 @@ final class EditZone {
     }
 
     /** Whether later items of the holder's writers can reach one of its readers without passing it. */
-    boolean canBePassed(Profile profile, Profile heir) {
+    boolean canBePassed(Profile profile, Profile heir, boolean meetsTokens) {
         Set<Long> upstream = graph.reach(List.of(profile.vertex()), Direction.UP).stream()
                 .mapToObj(oldStations::get)
                 .collect(Collectors.toSet());
-        return hasWayRound(heir, upstream::contains);
+        return hasWayRound(heir, upstream::contains, meetsTokens);
     }
 
     /** Likewise for the writers that the old connector lacks, which an earlier one may have had. */
     boolean canBePassedByNewWriter(Profile heir) {
-        return hasWayRound(heir, Predicate.not(known::contains));
+        return hasWayRound(heir, Predicate.not(known::contains), false);
     }
 
-    private boolean hasWayRound(Profile heir, Predicate<Long> fromStation) {
+    private boolean hasWayRound(Profile heir, Predicate<Long> fromStation, boolean meetsTokens) {
         List<Integer> writers = next.putPorts.stream()
                 .filter(port -> fromStation.test(newStations.get(port)))
                 .toList();
@@ -93,7 +93,11 @@ final class EditZone {
                 Direction.DOWN,
                 vertex -> vertex != heir.vertex() && !(downstream.get(vertex) && next.combiners.get(vertex)));
         round.and(downstream);
-        return round.intersects(readersOfEdit);
+        BitSet merged =
+                next.graph.reach(round.stream().boxed().toList(), Direction.DOWN, vertex -> vertex != heir.vertex());
+        downstream.andNot(merged);
+        // Tokens keep lanes in turn only if they are met before the lanes merge.
+        return merged.intersects(readersOfEdit) && !(meetsTokens && downstream.intersects(next.combiners));
     }
 
     /** The take ports of the new connector to which the ways are not as they were. */

@@ -167,7 +167,7 @@ public final class Succession {
     private final Map<Holder, Profile> profiles = new HashMap<>();
     private final BitSet reseeded = new BitSet();
 
-    /** The old holders whose items a ring of tokens keeps in order. */
+    /** The old holders whose items meet a ring of tokens. */
     private final Set<Holder> takingTurns;
 
     /** The old holders whose items have partners that could not have come to their heirs as they are. */
@@ -232,7 +232,7 @@ public final class Succession {
         return heir != null
                 && (byNewWriter
                         ? zone.canBePassedByNewWriter(heir)
-                        : !takingTurns.contains(holder) && zone.canBePassed(profile, heir));
+                        : zone.canBePassed(profile, heir, takingTurns.contains(holder)));
     }
 
     /** Whether the circuit starts with other tokens than before, so that keeping the old ones would be wrong. */
