@@ -4,7 +4,7 @@
 
 **Cause.** All of a connector's ports shared one limit on waiting puts.
 
-**Fix.** Each port has that limit to itself. The shard's pool for requests still bounds their sum.
+**Fix.** Each port is assured a part of that limit. At first each had all of it, which [shut out others](blocked-ports-shut-out-neighbour.md).
 
 **Still open.** That pool has no share for each port, so on a small heap blocked writers may still keep out a large put.
 

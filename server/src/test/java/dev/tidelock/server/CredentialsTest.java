@@ -216,7 +216,6 @@ class CredentialsTest {
         // On a slow machine the token may have expired before the take arrives.
         assertThat(brief.post("take", take + "\"brief\"}").toString()).contains("the token expired");
         assertThat(put(good, "bills/in", "writer").status()).isEqualTo(200);
-        assertThat(put(good, "bills/in", "second-writer").status()).isEqualTo(200);
         assertThat(good.post("take", take + "\"good\"}").status()).isEqualTo(200);
     }
 

@@ -71,6 +71,21 @@ class HttpApiTest {
     }
 
     @Test
+    void aDoneThatComesWithTheWrongOperationErasesNothing() {
+        deployFifo("astray");
+        put("astray/in", 1, "1");
+        Answer taken = take("astray/out", 1);
+        assertThat(taken.status()).isEqualTo(200);
+        assertThat(post("put", "astray/out", "'seq': 2, 'value': 2, 'done': 1").status())
+                .isEqualTo(400);
+        assertThat(take("astray/out", 1)).isEqualTo(taken);
+        assertThat(post("put", "astray/out", "'seq': 2, 'values': [2, 3], 'done': 1")
+                        .status())
+                .isEqualTo(400);
+        assertThat(take("astray/out", 1)).isEqualTo(taken);
+    }
+
+    @Test
     void misusedNumbersGetTheirStatusCodes() {
         deployFifo("rules");
         put("rules/in", 1, "1");

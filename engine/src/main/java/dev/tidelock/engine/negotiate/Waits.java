@@ -1,6 +1,7 @@
 package dev.tidelock.engine.negotiate;
 
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
@@ -18,11 +19,14 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -154,6 +158,7 @@ final class Waits {
     private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
 
     private final Map<LiveEnd, Pause> pauses = new HashMap<>(0);
+    private final Map<LiveEnd, Long> waitsBegun = new HashMap<>(0);
 
     /** When a wait last ended in vain that needed an end, or kept one of its steps back. */
     private final Map<Integer, Long> inVain = new HashMap<>(0);
@@ -308,13 +313,16 @@ final class Waits {
     }
 
     private void examine(List<Lane> requests) {
-        try {
-            Patience limit = new WorkLimit(view);
-            requests.stream()
-                    .sorted(Comparator.comparingLong(lane -> lane.since))
-                    .forEach(lane -> stepFor(lane, limit).ifPresent(step -> begin(lane, step.ends())));
-        } catch (Patience.RanOut _) {
-            // The next review goes on with other ends.
+        Patience limit = new WorkLimit(view);
+        Patience limitOfGuesses = new WorkLimit(view);
+        for (Lane lane : requests.stream()
+                .sorted(Comparator.comparingLong(request -> request.since))
+                .toList()) {
+            try {
+                stepFor(lane, limit).ifPresent(step -> begin(lane, step.ends()));
+            } catch (Patience.RanOut _) {
+                guessFor(lane, limitOfGuesses).ifPresent(step -> begin(lane, step.ends()));
+            }
         }
     }
 
@@ -337,21 +345,45 @@ final class Waits {
         return Math.max(unservedSince(lane), pause == null ? 0 : pause.fromTicket);
     }
 
-    /** A lower fragment waits for its own steps, unless it is steps from here that pass them. */
     private Optional<Prospects.Candidate> stepFor(Lane lane, Patience limit) {
-        long since = passedSince(lane);
         return view.scope
                 .prospects()
-                .given(new Outlook(view), end -> hasPassed(view.end(end), Math.max(since, inVainTicket(end))), limit)
+                .given(new Outlook(view), endsThatPassed(lane), limit)
                 .candidate(lane.end.viewIndex, _ -> true)
-                .filter(step -> step.ends().stream()
-                                .filter(end -> !view.end(end).definition.lossy())
-                                .count()
-                        >= FEWEST_ENDS - 1)
-                .filter(step -> step.ends().stream()
-                        .noneMatch(end -> waits.containsKey(end) || view.end(end).custody == Custody.ABOVE))
-                .filter(step -> step.ends().stream().anyMatch(end -> view.end(end).servedTicket > since)
-                        || view.scope.isOwn(step));
+                .filter(step -> isWorthWait(lane, step));
+    }
+
+    /** For items that cost too much to judge in a turn. Any items are supposed, and the steps that they might take get a wait in turn. */
+    private Optional<Prospects.Candidate> guessFor(Lane lane, Patience limit) {
+        Set<Prospects.Candidate> steps = new LinkedHashSet<>();
+        try {
+            var _ = view.scope
+                    .prospects()
+                    .given(Ends.IDLE, endsThatPassed(lane).or(new Outlook(view)::ready), limit)
+                    .candidate(
+                            lane.end.viewIndex,
+                            step -> isWorthWait(lane, step) && steps.add(step) && steps.size() == view.size());
+        } catch (Patience.RanOut _) {
+            // Those found so far must do.
+        }
+        return steps.stream()
+                .skip(steps.isEmpty() ? 0 : waitsBegun.getOrDefault(lane.end, 0L) % steps.size())
+                .findFirst();
+    }
+
+    private IntPredicate endsThatPassed(Lane lane) {
+        long since = passedSince(lane);
+        return end -> hasPassed(view.end(end), Math.max(since, inVainTicket(end)));
+    }
+
+    /** A lower fragment waits for its own steps, unless it is steps from here that pass them. */
+    private boolean isWorthWait(Lane lane, Prospects.Candidate step) {
+        long since = passedSince(lane);
+        List<LiveEnd> ends = step.ends().stream().map(view::end).toList();
+        return ends.stream().filter(end -> !end.definition.lossy()).count() >= FEWEST_ENDS - 1
+                && ends.stream().noneMatch(end -> waits.containsKey(end.viewIndex) || end.custody == Custody.ABOVE)
+                && (ends.stream().anyMatch(end -> end.servedTicket > since) || view.scope.isOwn(step))
+                && ends.stream().anyMatch(end -> end.usage.lastTicket() > since);
     }
 
     /** What is used behind a watch that still stands could not have served the request. */
@@ -362,10 +394,9 @@ final class Waits {
     }
 
     private void begin(Lane lane, List<Integer> ends) {
-        if (ends.stream().anyMatch(end -> view.end(end).usage.lastTicket() > passedSince(lane))) {
-            Wait wait = new Wait(lane, ends);
-            ends.forEach(end -> waits.put(end, wait));
-            region.schedule();
-        }
+        Wait wait = new Wait(lane, ends);
+        ends.forEach(end -> waits.put(end, wait));
+        waitsBegun.merge(lane.end, 1L, Long::sum);
+        region.schedule();
     }
 }

@@ -13,6 +13,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.FairSemaphore;
 import dev.tidelock.engine.turn.Firing;
+import dev.tidelock.model.End;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +46,8 @@ public final class LivePart {
     public final BacklogQuota backlog;
     public final Tracers tracers;
     public final Revisions revisions;
+    public final long inputPorts;
+    public long waitingBytes;
     public long keptBytes;
     public long steps;
 
@@ -69,6 +72,9 @@ public final class LivePart {
         this.isSpread = store.part().buffers().stream().anyMatch(buffer -> buffer.writerShard() != buffer.readerShard())
                 || store.part().fragments().stream()
                         .anyMatch(fragment -> !fragment.cuts().isEmpty());
+        this.inputPorts = store.ends().stream()
+                .filter(stored -> stored.end().kind() == End.Kind.PUT)
+                .count();
         this.tracers = new Tracers(store.location().origin(), store.steps());
         this.partLocations = new PartLocations(store);
         this.clock = new LogicalClock(this);
@@ -154,9 +160,9 @@ public final class LivePart {
         context.links.send(partLocations.shardOf(neighbour), partLocations.address(message, neighbour), urgency);
     }
 
-    /** To be called in the turn of the steps, so that a later leader goes on from the right number. */
+    /** To be called in the turn of the steps, and before the part ends or leaves, so that a later leader goes on from the right number. */
     public void saveStepCount() {
-        if (tracers.steps() > store.steps()) {
+        if (tracers.steps() > store.steps() && isAlive()) {
             write(new Effect.Steps(tracers.steps()));
         }
     }

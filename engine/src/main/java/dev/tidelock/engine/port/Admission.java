@@ -60,7 +60,7 @@ final class Admission {
         }
         return lane.end.kind() == End.Kind.PUT
                 && largest <= Limits.VALUE_BYTES
-                && lane.port.waitingBytes + bytes <= Limits.WAITING_BYTES
+                && lane.part.waitingBytes + bytes <= Limits.WAITING_BYTES
                 && admitsAll(lane, firstSeq, values.size(), bytes + (long) Waiting.REQUEST_BYTES * values.size());
     }
 

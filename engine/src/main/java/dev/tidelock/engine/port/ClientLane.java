@@ -369,12 +369,13 @@ public final class ClientLane extends Lane {
     /** The session no longer waits. Unless another does, or a round holds it, the operation is gone. */
     void withdraw(PortSession session, Request request) {
         request.remove(session);
+        boolean revived = timeouts.afterLeaving(request);
         if (request.sessions().isEmpty() && request.seq >= cursor) {
             noteUnserved(request);
             drop(request.seq);
             refresh();
             forgetIfBlank();
-        } else if (waiting.reviewLimit(request)) {
+        } else if (waiting.reviewLimit(request) || revived) {
             refresh();
         }
         if (durable != null) {

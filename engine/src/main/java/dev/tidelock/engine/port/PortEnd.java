@@ -43,8 +43,7 @@ public final class PortEnd extends OwnEnd {
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
-    /** Of waiting puts. Each port has its own limit, so blocked writers cannot use up the room of the partner they wait for. */
-    long waitingBytes;
+    private long waitingBytes;
 
     final Gaps gaps = new Gaps(this);
     final AwaitedClients awaited = new AwaitedClients(this);
@@ -76,9 +75,19 @@ public final class PortEnd extends OwnEnd {
         return lanes().size() > 1 || region.mayChooseAmong(kind());
     }
 
-    /** A put that is next in its lane gets more room, since it may be what all the others are waiting for. */
+    /**
+     * A part's ports share one limit, so they leave the server's memory to other connectors. Each is assured its equal part besides, so
+     * blocked writers cannot keep out their partner. A put that is next in its lane gets more room, since the others may be waiting for it.
+     */
     boolean hasRoomToWait(Value value, boolean next) {
-        return waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES;
+        return region.part.waitingBytes + value.size() <= (next ? 2 : 1) * Limits.WAITING_BYTES
+                || (waitingBytes + value.size()) * region.part.inputPorts <= Limits.WAITING_BYTES
+                || (next && waitingBytes * region.part.inputPorts <= Limits.WAITING_BYTES);
+    }
+
+    void countWaiting(long moreBytes) {
+        waitingBytes += moreBytes;
+        region.part.waitingBytes += moreBytes;
     }
 
     boolean savesRequests() {

@@ -4,6 +4,7 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class Request {
     /** Those of its sessions that have asked only for a refusal. */
     private List<PortSession> cancellers = List.of();
 
+    /** Those of its sessions on whose word it has expired. */
+    private List<PortSession> expiredFor = List.of();
+
     /** In the order in which the client asked on them. */
     private List<PortSession> sessions = List.of();
 
@@ -75,6 +79,7 @@ final class Request {
         Request copy = new Request(ownSeq, fingerprint);
         copy.sessions = sessions;
         copy.expired = expired;
+        copy.expiredFor = expired ? sessions : List.of();
         return copy;
     }
 
@@ -92,8 +97,7 @@ final class Request {
             place++;
         }
         if (place == sessions.size()) {
-            expired = false;
-            shelved = false;
+            revive();
         }
         if (sessions.isEmpty()) {
             sessions = session.alone;
@@ -101,6 +105,28 @@ final class Request {
             sessions = new ArrayList<>(sessions);
             sessions.add(place, session);
         }
+    }
+
+    void expire(PortSession session, Expiry why) {
+        expiry = expired && why == Expiry.WAITED ? expiry : why;
+        expired = true;
+        if (expiredFor.isEmpty()) {
+            expiredFor = session.alone;
+        } else if (!expiredFor.contains(session)) {
+            expiredFor = new ArrayList<>(expiredFor);
+            expiredFor.add(session);
+        }
+    }
+
+    /** Whether it has expired only for sessions that have left, while others ask on. */
+    boolean outlivesExpiry() {
+        return expired && !sessions.isEmpty() && Collections.disjoint(expiredFor, sessions);
+    }
+
+    void revive() {
+        expired = false;
+        shelved = false;
+        expiredFor = List.of();
     }
 
     /** The session has just been added. */

@@ -129,20 +129,33 @@ final class Timeouts {
 
     /** A cancelled take that is asked for again leaves its run, so it needs a timer of its own. */
     void beforeAsking(long seq) {
-        expiredLimit = Math.min(expiredLimit, seq);
-        dismissedLimit = Math.min(dismissedLimit, seq);
+        reopenFrom(seq);
         Request known = lane.waiting.get(seq);
         if (known != null && known.isShared() && known.expired) {
             awaitRefusal(known.sessions().getFirst(), lane.waiting.own(seq));
         }
     }
 
+    /** A session has stopped asking, and its timeout goes with it. Returns whether the request so waits again. */
+    boolean afterLeaving(Request request) {
+        boolean revives = request.outlivesExpiry();
+        if (revives) {
+            request.revive();
+            reopenFrom(request.seq);
+        }
+        return revives;
+    }
+
+    private void reopenFrom(long seq) {
+        expiredLimit = Math.min(expiredLimit, seq);
+        dismissedLimit = Math.min(dismissedLimit, seq);
+    }
+
     private void expire(PortSession session, Request request, Request.Expiry expiry) {
         if (isBehindGap(request.seq)) {
             giveUp(session, request, whyUnsettled(request));
         } else if (request.sessions().contains(session)) {
-            request.expiry = request.expired && expiry == Request.Expiry.WAITED ? request.expiry : expiry;
-            request.expired = true;
+            request.expire(session, expiry);
             if (request.awaitsVerdict() && request.seq > closingLimit() && !lane.port.region.isCut()) {
                 queued.add(request);
             }

@@ -146,7 +146,7 @@ public final class Waiting {
                 requests.add(Request.put(requests.end(), value, session));
                 bytes += value.size();
             }
-            port.waitingBytes += bytes;
+            port.countWaiting(bytes);
             part.account.countRequests(bytes + (long) REQUEST_BYTES * more);
         }
         count += more;
@@ -265,7 +265,7 @@ public final class Waiting {
             part.account.countInReserve(-value.size());
         }
         request.clear();
-        port.waitingBytes -= value == null ? 0 : value.size();
+        port.countWaiting(value == null ? 0 : -value.size());
         return REQUEST_BYTES + (value == null ? 0 : weight(value));
     }
 
@@ -282,7 +282,7 @@ public final class Waiting {
     }
 
     private void weigh(Value value, int sign) {
-        port.waitingBytes += (long) sign * value.size();
+        port.countWaiting((long) sign * value.size());
         part.account.countRequests(sign * weight(value));
     }
 

@@ -132,6 +132,7 @@ final class AssembledPart {
             giveUpMemory();
         }
         forEachClient(ClientLane::saveChanges);
+        live.saveStepCount();
         if (stage == Stage.FROZEN || stage == Stage.LEFT) {
             live.clock.save();
             ports.values().forEach(port -> port.beforeClosing(stage == Stage.LEFT));

@@ -8,6 +8,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -77,6 +78,27 @@ class DurableWaitingTest {
         cluster.run(100);
         cluster.elect(0);
         assertThat(takeWaits(2)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 out=1"})
+    void aRepeatThatEndsAsUnknownLeavesTheFirstRequestItsTime(String placement) {
+        Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", placement);
+        Service first = cluster.open("out");
+        first.session.identify(1);
+        first.session.takeAll(1, 2, TimeUnit.SECONDS.toNanos(40));
+        cluster.run(50);
+        Service repeat = cluster.open("out");
+        repeat.session.identify(2);
+        repeat.session.take(2, 0);
+        cluster.run(10_000);
+        assertThat(repeat.hears()).containsExactly("2 unknown");
+
+        Service in = cluster.open("in");
+        for (int seq = 1; seq <= 2; seq++) {
+            in.put(Service.item(seq));
+            assertThat(first.hears()).containsExactly(seq + " completed");
+        }
     }
 
     @Test

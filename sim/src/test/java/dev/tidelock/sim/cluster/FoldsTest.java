@@ -46,6 +46,25 @@ class FoldsTest {
         assertThat(bytesToNewHub(new Hub(shape, 2, 200))).isLessThan(bytesToNewHub(new Hub(shape, 2, 20)) * 3 / 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aFragmentMovesWhileItsFilterDropsPuts(int phase) {
+        Lockstep cluster = new Lockstep(SIEVE, "a=0 b=0 g=0 c=1 out=1");
+        Service writer = cluster.open("a");
+        Service reader = cluster.open("out");
+        Runnable traffic = () -> {
+            writer.putAll(LongStream.of(5, 1, 5, 1).mapToObj(Service::item).toList());
+            reader.keepOpen(64);
+        };
+        List<Boolean> arrived = new ArrayList<>();
+        cluster.addShard(2).distance = 10 + phase;
+        cluster.move(2, arrived::add);
+        cluster.run(300, traffic);
+
+        assertThat(cluster.count("held_drops")).isPositive();
+        assertThat(arrived).containsExactly(true);
+    }
+
     @Test
     void aHubMirrorsNoMoreOfABacklogWithTenTimesTheWriters() {
         assertThat(bytesOfferedBehindBlockedHub(200)).isLessThan(bytesOfferedBehindBlockedHub(20) * 3 / 2);

@@ -21,6 +21,22 @@ class LimitsTest {
     private static final String PIPE = "(in, out) { sync(in, out) }";
 
     @Test
+    void manyBlockedPortsShareOneLimitAndLeaveRoomForTheirPartner() {
+        Lockstep cluster =
+                new Lockstep("(in[1..16], approval) { for k = 1..16 { sync(in[k], m) } syncdrain(m, approval) }", "");
+        List<Service> writers = IntStream.range(0, 160)
+                .mapToObj(writer -> cluster.open("in[" + (1 + writer % 16) + "]", "writer" + writer))
+                .toList();
+        writers.forEach(writer -> writer.put(LARGE));
+        assertThat(writers.stream().filter(writer -> writer.hears().isEmpty()).count())
+                .isEqualTo(2 * Limits.WAITING_BYTES / MEBIBYTE);
+
+        Service approver = cluster.open("approval");
+        approver.putAll(List.of(LARGE, LARGE));
+        assertThat(approver.hears()).containsExactly("1 completed", "2 completed");
+    }
+
+    @Test
     void aValue() {
         Lockstep cluster = new Lockstep(PIPE, "in=0 out=1");
         Service in = cluster.open("in");

@@ -268,6 +268,13 @@ final class Lockstep {
     void move(int target, Consumer<Boolean> arrived) {
         Part part = plan.parts().getFirst();
         host(target).engine.admin().mover().expect(part, 1, part.shard(), _ -> {});
+        for (Part other : plan.parts().subList(1, plan.parts().size())) {
+            host(other.shard())
+                    .engine
+                    .admin()
+                    .mover()
+                    .locate(part.deployment(), part.shard(), 0, part.shard(), target, () -> {});
+        }
         run(5);
         host(part.shard()).engine.admin().mover().send(part.deployment(), target, arrived);
     }
