@@ -7,7 +7,7 @@ a disk's reserve and stopped another connector.
 The same held for large values of jobs that were already leased, and for partners at a `join`.
 
 **Fix.** No new job is offered once the errors have their share of the disk. When the disk is well into its reserve, a result or partner waits if the queue
-that it would grow is over its share. No lease ends while a result waits. Reading the output, a purge or more space ends the wait.
+that it would grow is over its share. A job's lease does not end while its result waits, and [other results go by](waiting-error-blocks-results.md). Reading the output, a purge or more space ends the wait.
 
 **Not chosen.** Cutting errors to a marker, which alters what was acknowledged.
 

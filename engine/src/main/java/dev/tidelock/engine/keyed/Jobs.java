@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,9 @@ final class Jobs implements Kind {
     // Past either of these, a job's latest error replaces the one before.
     private static final int MOST_ERRORS = 1000;
     private static final int MOST_ERROR_BYTES = 1 << 20;
+
+    /** A job's nth error needs no room on the disk if it is within an nth of this. All such errors of a job make at most 30 KiB. */
+    private static final int SMALL_ERROR_BYTES = 4096;
 
     private static final Value EXPIRED = Value.json("\"lease expired\"");
 
@@ -109,6 +114,9 @@ final class Jobs implements Kind {
         }
     }
 
+    /** A result, by its index in their queue. */
+    private record Deferred(long index, boolean isError) {}
+
     private final Primitive.Jobs definition;
     private final Table table;
     private final @Nullable Keys keys;
@@ -117,6 +125,7 @@ final class Jobs implements Kind {
     private final Queue results;
     private final Queue work;
     private final DeepReader cache;
+    private final DeepReader resultCache;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
@@ -137,6 +146,13 @@ final class Jobs implements Kind {
     /** Those whose next finished jobs may enter their outlet, as soon as they have been read and it has memory. No other job finishes meanwhile. */
     private final SequencedSet<Line> releasing = new LinkedHashSet<>();
 
+    /**
+     * Jobs whose results wait for room on the disk, in the order of those. Their leases do not end. Later results go by, but stay in the queue,
+     * where a new leader finds their tickets used.
+     */
+    private final SequencedMap<Job, Deferred> deferred = new LinkedHashMap<>();
+
+    private long nextResult;
     private int behindTheirKeys;
 
     /** How many jobs to offer ahead. It follows the workers' pace, since an offer is written in vain if an older job comes first. */
@@ -144,7 +160,7 @@ final class Jobs implements Kind {
 
     private boolean mayOfferMore;
     private boolean releaseIsPaused;
-    private boolean resultAwaitsDisk;
+    private boolean deferredHasRoom;
     private boolean expiryAwaitsRounds;
 
     // When a lease was last found to have ended, and the index past the results that rounds held then.
@@ -163,6 +179,7 @@ final class Jobs implements Kind {
         results = table.queues.get(RESULT);
         work = table.queues.get(WORK);
         cache = new DeepReader(inlet, table.part);
+        resultCache = new DeepReader(results, table.part);
         table.cursor = Math.max(table.cursor, inlet.items.start());
         List<Job> all = table.store.rows().stream().map(this::restore).toList();
         all.stream()
@@ -187,16 +204,21 @@ final class Jobs implements Kind {
         forgetTaken(OUT);
         forgetTaken(FAILED);
         releaseFinished();
-        resultAwaitsDisk = false;
-        long next = results.items.start();
+        deferredHasRoom = !settleDeferred();
+        nextResult = Math.max(nextResult, results.items.start());
         for (Value result;
-                next < results.items.end()
+                !deferredHasRoom
+                        && hasNewResults()
                         && mayFinish()
-                        && (result = results.nearFront(next)) != null
-                        && settle(JobResult.of(result)); ) {
-            next++;
+                        && (result = resultAt(nextResult)) != null
+                        && receive(JobResult.of(result)); ) {
+            nextResult++;
         }
-        results.dropBefore(next);
+        results.dropBefore(
+                deferred.isEmpty()
+                        ? nextResult
+                        : deferred.firstEntry().getValue().index());
+        resultCache.trim();
         if (results.items.size() > 0 && table.pager.isAsked()) {
             readAhead(results.items
                     .loaded()
@@ -208,8 +230,7 @@ final class Jobs implements Kind {
     @Override
     public long advance() {
         expiryAwaitsRounds = false;
-        // A result that has yet to be read may have come in time.
-        while (results.items.size() == 0 && leaseEndNanos() <= table.nowNanos() && mayFinish()) {
+        while (mayEndLeases() && leaseEndNanos() <= table.nowNanos() && mayFinish()) {
             expiryAwaitsRounds = isAmidStep() || mayHaveResultInDoubt();
             if (expiryAwaitsRounds) {
                 break;
@@ -230,12 +251,11 @@ final class Jobs implements Kind {
         }
         boolean done = offer();
         releaseInlet();
+        boolean watchesLeases = mayEndLeases() && !expiryAwaitsRounds;
         long dueNanos = Math.min(
-                results.items.size() == 0 && !expiryAwaitsRounds
-                        ? leaseEndNanos()
-                        : awaitsSealing() || resultAwaitsDisk ? table.nowNanos() + SEALING_NANOS : NEVER,
-                postponed.isEmpty() ? NEVER : postponed.element().time);
-        return done ? Math.min(dueNanos, releaseIsPaused ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
+                watchesLeases ? leaseEndNanos() : NEVER, postponed.isEmpty() ? NEVER : postponed.element().time);
+        boolean looksAgain = releaseIsPaused || !deferred.isEmpty() || (!watchesLeases && awaitsSealing());
+        return done ? Math.min(dueNanos, looksAgain ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
 
     @Override
@@ -273,7 +293,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean hasMore(int end) {
-        return end >= WORK && (results.items.size() > 0 || (end == WORK ? mayOfferMore : !releasing.isEmpty()));
+        return end >= WORK && (hasResultsToSettle() || (end == WORK ? mayOfferMore : !releasing.isEmpty()));
     }
 
     @Override
@@ -283,7 +303,7 @@ final class Jobs implements Kind {
 
     @Override
     public boolean isStale(int end) {
-        return end == WORK && (results.items.size() > 0 || results.undecided() > 0 || mustWithdraw());
+        return end == WORK && (hasResultsToSettle() || results.undecided() > 0 || mustWithdraw());
     }
 
     @Override
@@ -318,7 +338,7 @@ final class Jobs implements Kind {
     public Map<String, Long> census() {
         return ImmutableMap.of(
                 "leased",
-                (long) leased.size(),
+                (long) leased.size() + deferred.size(),
                 "postponed",
                 (long) postponed.size(),
                 "behind an earlier one of their key",
@@ -464,19 +484,62 @@ final class Jobs implements Kind {
                                 > Math.min(PINNED_BYTES, table.part.backlog.maxBytes() / 16));
     }
 
-    /** Returns false while the job is on disk, the disk is full, or the ticket's take is in doubt here, though its worker may have heard of it. */
-    private boolean settle(JobResult result) {
+    private boolean hasNewResults() {
+        return Math.max(nextResult, results.items.start()) < results.items.end();
+    }
+
+    private boolean hasResultsToSettle() {
+        return hasNewResults() || deferredHasRoom;
+    }
+
+    /** A result that has yet to be read may have come in time, and so may one that deferred results keep out. */
+    private boolean mayEndLeases() {
+        return !hasNewResults()
+                && (deferred.isEmpty() || (room(RESULT) > 0 && !results.isAtLimit() && !results.isOverLimit()));
+    }
+
+    /** Null while it is on disk. */
+    private @Nullable Value resultAt(long index) {
+        return deferred.isEmpty() ? results.nearFront(index) : resultCache.at(index);
+    }
+
+    /** Returns false while the job is on disk, or the ticket's take is in doubt here, though its worker may have heard of it. */
+    private boolean receive(JobResult result) {
         Job job = unfinished.get(result.ticket().job());
-        if (job == null || job.serial != result.ticket().serial() || job.state == State.WAITING) {
+        if (job == null
+                || job.serial != result.ticket().serial()
+                || job.state == State.WAITING
+                || deferred.containsKey(job)) {
             return true;
         }
         if (job.state == State.OFFERED) {
             return work.undecided() == 0;
         }
-        if (!hasDiskFor(job, result)) {
-            resultAwaitsDisk = true;
-            return false;
+        if (needsDisk(job, result) && !hasDiskFor(job, result.error() != null)) {
+            leased.remove(job);
+            deferred.put(job, new Deferred(nextResult, result.error() != null));
+            return true;
         }
+        return settle(job, result);
+    }
+
+    /** Returns false if one that has room is left. */
+    private boolean settleDeferred() {
+        for (var entries = deferred.entrySet().iterator(); entries.hasNext(); ) {
+            var entry = entries.next();
+            if (hasDiskFor(entry.getKey(), entry.getValue().isError())) {
+                Value result = mayFinish() ? resultAt(entry.getValue().index()) : null;
+                if (result == null || !settle(entry.getKey(), JobResult.of(result))) {
+                    return false;
+                }
+                entries.remove();
+            }
+        }
+        return true;
+    }
+
+    /** Returns false while the job is on disk. */
+    private boolean settle(Job job, JobResult result) {
         if (result.error() != null) {
             return fail(
                     job,
@@ -495,12 +558,14 @@ final class Jobs implements Kind {
         return value != null;
     }
 
-    /** A result that has none stays in its queue, which holds the workers back and keeps all leases from ending. */
-    private boolean hasDiskFor(Job job, JobResult result) {
-        if (result.error() == null && result.value() == null) {
-            return true;
-        }
-        int exit = result.error() == null ? OUT : FAILED;
+    private boolean needsDisk(Job job, JobResult result) {
+        return result.error() == null
+                ? result.value() != null
+                : result.error().size() > SMALL_ERROR_BYTES / table.row(job.id).itemCount();
+    }
+
+    private boolean hasDiskFor(Job job, boolean isError) {
+        int exit = isError ? FAILED : OUT;
         boolean leaves = (exit == OUT || job.attempts >= definition.tries())
                 && job.line.finished.isEmpty()
                 && job.line.mayLeaveBy(exit);

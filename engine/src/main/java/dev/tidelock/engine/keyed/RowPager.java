@@ -184,7 +184,7 @@ final class RowPager extends Occupant.Paged {
 
     private boolean compact() {
         if (compactedBelow <= queue.items.start()) {
-            if (queue.items.bytes() - 3 * store.pagedBytes() <= keptBytes()) {
+            if (queue.items.bytes() - 3 * store.pagedBytes() <= (queue.fillsDisk() ? 0 : keptBytes())) {
                 return false;
             }
             compactedBelow = queue.items.end() - queue.items.size() / 2;

@@ -8,10 +8,12 @@ import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups and jobs that were let in must not outgrow the heap or the disk afterwards. */
@@ -43,6 +45,49 @@ class KeyedGrowthTest {
                 "result",
                 job -> "{\"ticket\":%s,%s:%s}"
                         .formatted(Values.tree(work.taken.get(job)).path("ticket"), field, LARGE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false", "400000, false", "400000, true"})
+    void anErrorOnAFullDiskHoldsUpNoOtherJob(int errorBytes, boolean failsOver) {
+        SteppedDisk disk = diskOf(new Lockstep(
+                "(in, work, result, out, failed) { jobs<\"\", \"1h\", 3, 1000>(in, work, result, out, failed) }", ""));
+        Service work = disk.cluster.open("work");
+        Service result = disk.cluster.open("result");
+        disk.cluster
+                .open("in")
+                .putAll(IntStream.range(0, COUNT).mapToObj(Service::item).toList());
+        work.takeAll(COUNT);
+        disk.run(100);
+        BiConsumer<Integer, String> answer = (job, fields) -> {
+            result.put(Value.json("{\"ticket\":%s,%s}"
+                    .formatted(Values.tree(work.taken.get(job)).path("ticket"), fields)));
+            disk.run(5);
+        };
+        int postponed = 60;
+        IntStream.range(0, postponed).forEach(job -> answer.accept(job, "\"retryMs\":3600000,\"error\":" + LARGE));
+        disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
+
+        answer.accept(postponed, "\"error\":" + Loads.text(errorBytes));
+        // The first of these comes too late, since the error has used its ticket.
+        IntStream.range(postponed, COUNT).forEach(job -> answer.accept(job, "\"value\":1"));
+        if (failsOver) {
+            disk.cluster.elect(0);
+            disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
+        }
+        Service out = disk.cluster.open("out");
+        for (int poll = 0; poll < 2 * COUNT; poll++) {
+            out.poll(10);
+            disk.run(5);
+        }
+        assertThat(out.taken).hasSize(COUNT - postponed - 1).doesNotHaveDuplicates();
+        assertThat(out.refusals()).isPositive();
+
+        disk.cluster.host(0).engine.admin().limitBacklogs(Long.MAX_VALUE, Map.of());
+        Service next = new Service(disk.cluster, "work", "next", false);
+        next.takeAll(2);
+        disk.run(100);
+        assertThat(next.taken).singleElement().asString().endsWith("\"attempt\":2,\"job\":" + postponed + "}");
     }
 
     @ParameterizedTest
