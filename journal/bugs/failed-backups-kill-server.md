@@ -11,4 +11,6 @@ The cost is that large backups take turns, and one that has waited for 10 s is r
 
 Two options were not built. A call with which the command drops its captures would not help if it is killed. A lease from `WorkPool` could refuse a full cluster its only backup.
 
-**Tests.** `CaptureRoomTest` and `faults/isolation/failed_backups_kill_server.py`.
+Reading that fix showed that a backup reminded its servers only every 10 s while it fetched a backlog, so a second one could end it. It now does so each second, between pieces.
+
+**Tests.** `CaptureRoomTest`, `DownloadTest` and `faults/isolation/failed_backups_kill_server.py`.

@@ -26,8 +26,8 @@ public final class Download {
     /** A capture is lost with its server. The next try fetches only what has changed since. */
     private static final int TRIES = 3;
 
-    /** A server gives up a capture that has not been read for a minute. */
-    private static final double REMINDERS_PER_SECOND = 0.1;
+    /** Fetching its backlog does not count as reading a capture. */
+    private static final double REMINDERS_PER_SECOND = 5.0 / Backup.UNREAD_AFTER.toSeconds();
 
     /** {@code sentBytes} is how much of it the folder lacked. */
     public record Result(long number, Manifest manifest, long sentBytes) {}
@@ -86,23 +86,25 @@ public final class Download {
             chunks.addAll(batch.chunks());
             backlog.addAll(batch.backlog());
             bytes += transfers.inTurn(() -> saveBatch(read, batch.chunks()));
-            backlogBytes += transfers.sumOver(batch.backlog(), name -> {
+            Runnable remind = () -> {
                 if (reminders.tryAcquire()) {
                     var _ = read.apply(Set.of());
                 }
-                return saveBacklogChunk(capture.shard(), name);
-            });
+            };
+            backlogBytes += transfers.sumOver(batch.backlog(), name -> saveBacklogChunk(capture.shard(), name, remind));
         }
     }
 
     /** Returns its length. */
-    private int saveBacklogChunk(int shard, String name) throws IOException {
+    private int saveBacklogChunk(int shard, String name, Runnable remind) throws IOException {
+        remind.run();
         byte[] content = folder.soundChunk(name);
         if (content == null) {
             var pieces = new ByteArrayOutputStream();
             for (int offset = 0; offset == pieces.size(); offset += Backup.BACKLOG_PIECE_BYTES) {
                 var fetched = admin.call("backup-fetch", new Backup.Fetch(shard, name, offset), Backup.Fetched.class);
                 pieces.write(Base64.getDecoder().decode(fetched.content()));
+                remind.run();
             }
             content = pieces.toByteArray();
             folder.add(name, content);

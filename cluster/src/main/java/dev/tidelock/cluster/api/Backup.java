@@ -3,6 +3,7 @@ package dev.tidelock.cluster.api;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.ConnectorLimits;
 import dev.tidelock.replication.Chunks;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,9 @@ public record Backup() {
 
     /** So many names fit one {@link Read}. */
     public static final int MOST_WANTED = 512;
+
+    /** A later backup may end a capture that has not been read for so long. It is half of the time for which a cut is tried. */
+    public static final Duration UNREAD_AFTER = Duration.ofSeconds(5);
 
     /** The name of a chunk with this content. */
     public static String nameOf(byte[] chunk) {

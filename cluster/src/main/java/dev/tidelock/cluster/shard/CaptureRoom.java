@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.shard;
 
+import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.rpc.Waiting;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +12,6 @@ import java.util.function.LongSupplier;
  * the rest are small, so it waits for those that are being read, and ends those that are not. Any thread may call.
  */
 final class CaptureRoom {
-    /** Half of the time for which a cut is tried. */
-    static final Duration UNREAD_AFTER = Duration.ofSeconds(5);
-
     private final long limitBytes;
     private final LongSupplier nowNanos;
     private final List<Place> places = new ArrayList<>();
@@ -67,7 +64,7 @@ final class CaptureRoom {
             if (bytes <= limitBytes) {
                 return;
             }
-            if (nowNanos.getAsLong() - other.readNanos < UNREAD_AFTER.toNanos()) {
+            if (nowNanos.getAsLong() - other.readNanos < Backup.UNREAD_AFTER.toNanos()) {
                 throw Waiting.unavailable("another backup is under way, and a server lacks the memory for both");
             }
             bytes -= other.bytes;

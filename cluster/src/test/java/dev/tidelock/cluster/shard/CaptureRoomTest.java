@@ -3,6 +3,7 @@ package dev.tidelock.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.cluster.api.Backup;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,12 +17,12 @@ class CaptureRoomTest {
     void aLargeBackupKeepsOthersOutOnlyWhileItIsRead() {
         enter("first").weigh(1000);
         enter("first").weigh(1000);
-        nowNanos += CaptureRoom.UNREAD_AFTER.toNanos();
+        nowNanos += Backup.UNREAD_AFTER.toNanos();
         room.noteRead("first");
         assertThatThrownBy(() -> enter("second")).hasMessageContaining("another backup");
         assertThat(abandoned).isEmpty();
 
-        nowNanos += CaptureRoom.UNREAD_AFTER.toNanos();
+        nowNanos += Backup.UNREAD_AFTER.toNanos();
         enter("second").weigh(1000);
         assertThat(abandoned).containsExactly("first", "first");
     }
