@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import dev.tidelock.automaton.Patience;
+import dev.tidelock.model.Release;
 import java.util.concurrent.TimeUnit;
 
 /** What an engine borrows from its host, having no clock, thread or failure detector of its own. */
@@ -44,6 +45,11 @@ public interface Host {
     /** Whether the token with that {@link Bearer#id} has been revoked. */
     default boolean isRevoked(long token) {
         return false;
+    }
+
+    /** The {@linkplain Release#newestLevel level of formats} that every server reads. It may rise at any moment. */
+    default int level() {
+        return Release.newestLevel();
     }
 
     /** About how long a turn may fire, and a search may go on within it. With 0, every search is made aside. */

@@ -59,6 +59,11 @@ public final class EngineHost implements Leadership {
             return false;
         }
 
+        /** See {@link Host#level}. */
+        default int level() {
+            return Release.newestLevel();
+        }
+
         /** See {@link Host#missesCopyOf}. */
         default boolean missesCopyOf(int shard) {
             return true;
@@ -423,6 +428,11 @@ public final class EngineHost implements Leadership {
         @Override
         public boolean isRevoked(long token) {
             return surroundings.isRevoked(token);
+        }
+
+        @Override
+        public int level() {
+            return surroundings.level();
         }
 
         @Override
