@@ -155,6 +155,7 @@ class ArchitectureTest {
                         "missesCopyOf",
                         "chunks",
                         "isRevoked",
+                        "level",
                         "giveUpTerm");
     }
 

@@ -693,6 +693,11 @@ public final class Copy implements LocalCopy {
         }
 
         @Override
+        public int level() {
+            return context.view().get().level();
+        }
+
+        @Override
         public boolean missesCopyOf(int neighbour) {
             return context.view().get().copies(neighbour).stream().anyMatch(context.frames()::isOutOfReach);
         }

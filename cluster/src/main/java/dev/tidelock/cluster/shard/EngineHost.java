@@ -9,6 +9,7 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.model.Release;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
