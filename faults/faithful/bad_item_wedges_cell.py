@@ -4,9 +4,10 @@
 A text, "x", is put into a component's cell, and the transformer behind it doubles numbers. After a take has met it,
 1 is put, and a reader must get 2. `--shape shift` is a buffer of two cells, whose item moves from the first to the
 second. `--shape readwrite` is the library's, which takes its first item as it is. `--control` leaves the "x" out.
+`--restart` stops and starts the server while it holds the "x".
 """
 
-from harness.cluster import Cluster, Verdict, options, run, say
+from harness.cluster import Cluster, Verdict, options, require, run, say, until
 
 SHIFT = """shift(a?, b!) {
   #RBA
@@ -18,12 +19,16 @@ SHAPES = {"shift": ("shift(in, m)", SHIFT), "readwrite": ('readwrite<"a + b">(m,
 
 
 def case() -> Verdict:
-    args = options(shape=tuple(SHAPES), control=False)
+    args = options(shape=tuple(SHAPES), control=False, restart=False)
     store, parts = SHAPES[args.shape]
     with Cluster(1, heap="256m") as c:
         c.deploy("c", f'(in, out) {{ {store} transformer<"value * 2">(m, out) }}', parts=parts)
         if not args.control:
             c.put("c/in", "bad", 1, "x").check()
+        if args.restart:
+            c.down()
+            c.up()
+            require(until(lambda: c.call("status").ok, 30), "the server did not come back")
         say("the first take:", c.take("c/out", "early", 1, timeoutMs=500))
         put = c.put("c/in", "good", 1, 1, timeoutMs=2000)
         take = c.take("c/out", "reader", 1, timeoutMs=3000)

@@ -4,10 +4,17 @@
 
 **Cause.** A cell counted as the atom's own state unless an input filled it directly, and no rule added to it.
 
-**Fixed in part.** `ItemCells` follows items from cell to cell. `verify` does so by code of its own.
+**Fix.** `ItemCells` follows items from cell to cell. `verify` does so by code of its own.
 
-**Still open** for a total whose very first item is bad. Counting a cell as holding items if a rule fills it when empty was built, and passed the script.
-But a read that divides by a total of 0 then erased that total again (`BlameTest.aRunningTotalOutlivesAFailureThatReadsNothingElse`), and wrong sums are worse than a wait.
-The cure is to store whether the content is still one item, which changes a format.
+A total that starts with an item is that item until a step changes it, and goes if it alone is at fault. Each copy works that out from the log's steps.
+Snapshots keep it in a field that 0.4.0 reads and ignores, so no format level is needed. Where it is not known, as in a snapshot that 0.4.0 wrote, the content counts as a total.
 
-**How it was found.** By an independent model tester of that fix. `OwnStateTest.anItemIsNoOwnStateBehindAnotherCell` and `bad_item_wedges_cell` show it.
+| Option | Verdict |
+|---|---|
+| A cell holds items if a rule fills it when empty | Built. It passed the script, but a read that divides by a total of 0 erased that total again. |
+| The first item goes at any failure | An early read of `6 / total` or `list[2]` would take a good item out of the sum. So a reader's failures of range wait. |
+| The first item goes after ten refused puts, as in a buffer | Ten texts would replace a good `1`, and then make a total of their own. |
+
+`verify` does not follow whether the content is still the first, so it would let such a total go later too.
+
+**How it was found.** By an independent model tester of that fix. `OwnStateTest.anItemIsNoOwnStateBehindAnotherCell`, `BlameTest.aBadFirstItemIsNoTotal` and `bad_item_wedges_cell` show it.

@@ -3,6 +3,7 @@ package dev.tidelock.automaton.cel;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.CelErrorCode;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelKind;
@@ -33,6 +34,8 @@ public final class Expression {
 
     private static final Set<CelKind> SCALARS = EnumSet.of(CelKind.BOOL, CelKind.INT, CelKind.DOUBLE, CelKind.STRING);
     private static final Set<CelKind> BEYOND_JSON = EnumSet.of(CelKind.TIMESTAMP, CelKind.DURATION, CelKind.BYTES);
+    private static final Set<CelErrorCode> OUT_OF_RANGE =
+            EnumSet.of(CelErrorCode.DIVIDE_BY_ZERO, CelErrorCode.NUMERIC_OVERFLOW, CelErrorCode.INDEX_OUT_OF_BOUNDS);
 
     /** What is done with a result, on the stack that suits its depth. */
     private interface Finish<T> {
@@ -285,6 +288,10 @@ public final class Expression {
                 default -> failed.getErrorCode().name();
             };
         }
-        return new ExpressionException(text, reason);
+        return new ExpressionException(
+                text,
+                reason,
+                null,
+                cause instanceof CelEvaluationException failed && OUT_OF_RANGE.contains(failed.getErrorCode()));
     }
 }

@@ -13,18 +13,30 @@ public final class ExpressionException extends Exception {
     /** The one field of its item that a check has turned down, if there is one. */
     final @Nullable String field;
 
+    private final boolean outOfRange;
+
     public ExpressionException(String expression, String cause) {
         this(expression, cause, null);
     }
 
     ExpressionException(String expression, String cause, @Nullable String field) {
+        this(expression, cause, field, false);
+    }
+
+    ExpressionException(String expression, String cause, @Nullable String field, boolean outOfRange) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
         this.field = field;
+        this.outOfRange = outOfRange;
     }
 
     public String description() {
         return String.valueOf(getMessage());
+    }
+
+    /** Whether its values had the right types and fields, as in a division by 0. */
+    public boolean isOutOfRange() {
+        return outOfRange;
     }
 
     boolean isTooCostly() {

@@ -108,7 +108,9 @@ final class AllStates {
             if (circuit.kind[atom] == Kind.RULES) {
                 RuleTable rules = circuit.rules(atom);
                 for (int cell : rules.rows[candidate.mode[atom]].cells) {
-                    followFailure(contents, region, candidate, cell, rules.holdsItems(Ints.indexOf(rules.cells, cell)));
+                    int index = Ints.indexOf(rules.cells, cell);
+                    followFailure(
+                            contents, region, candidate, cell, rules.holdsItems(index) || rules.startsWithItem(index));
                 }
             } else if (atom < circuit.ends && region.storeOf[atom] == Circuit.NONE) {
                 unused.remove(circuit.end(atom).name());

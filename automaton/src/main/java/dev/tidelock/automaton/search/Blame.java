@@ -49,19 +49,53 @@ final class Blame {
     /** Whether an item went into the evaluation, and not only constants and atoms' own state. */
     boolean hasSuspect(Evaluation failed) {
         return failed.origin() != Circuit.NONE
-                && (!circuit.isOwnState(failed.origin()) || !itemsRead(failed).isEmpty());
+                && (!circuit.isOwnState(failed.origin())
+                        || !items(read(failed)).isEmpty()
+                        || badFirstItem(failed) != Circuit.NONE);
     }
 
-    private BitSet itemsRead(Evaluation failed) {
+    private Provenance read(Evaluation failed) {
         Provenance all = new Provenance(flow);
         failed.terms().forEach(term -> all.trace(failed.atom(), term, List.of()));
-        return items(all);
+        return all;
+    }
+
+    /**
+     * The total that is still only its first item, and is at fault without any other item, or none. One that is merely too small or too
+     * large for a reader stays, since the next item may mend that.
+     */
+    private int badFirstItem(Evaluation failed) {
+        IntPredicate mayGo = cell -> circuit.startsWithItem(cell)
+                && ends().hasFirstContent(cell)
+                && (!failed.failure().isOutOfRange() || wouldAddTo(failed.atom(), cell));
+        if (read(failed).state.stream().noneMatch(mayGo)) {
+            return Circuit.NONE;
+        }
+        Provenance atFault = trace(failed, Diagnosis.of(failed, flow.effort), _ -> true);
+        return items(atFault).isEmpty() ? first(atFault.state.stream().filter(mayGo)) : Circuit.NONE;
+    }
+
+    private boolean wouldAddTo(int atom, int cell) {
+        int rule = flow.colouring.mode[atom];
+        return circuit.kind[atom] == Kind.RULES
+                && rule >= 0
+                && circuit.rules(atom).rows[rule].rule.updates().stream()
+                        .anyMatch(update -> circuit.rules(atom).cells[update.target()] == cell
+                                && update.term() instanceof Term.Cel);
+    }
+
+    private Ends ends() {
+        return flow.view instanceof View.Actual actual ? actual.ends() : Ends.IDLE;
     }
 
     /** The evaluation must {@linkplain #hasSuspect have a suspect}. */
     Colouring.Failure assign(Evaluation failed) {
         var fault = new Step.Fault(failed.failure().expression, failed.failure().description());
-        BitSet suspects = itemsRead(failed);
+        int firstItem = badFirstItem(failed);
+        if (firstItem != Circuit.NONE) {
+            return new Colouring.Failure(firstItem, null, fault);
+        }
+        BitSet suspects = items(read(failed));
         int fallback = circuit.isOwnState(failed.origin()) ? first(suspects.stream()) : failed.origin();
         BitSet unproven = suspects;
         if (suspects.cardinality() > 1) {
@@ -92,7 +126,7 @@ final class Blame {
         if (!isPut(blamed)) {
             return first(due.stream().mapToInt(end -> end));
         }
-        Ends ends = !due.isEmpty() && flow.view instanceof View.Actual actual ? actual.ends() : Ends.IDLE;
+        Ends ends = due.isEmpty() ? Ends.IDLE : ends();
         Alternatives alternatives = new Alternatives(flow, blamed, ends::sample);
         Evaluation failed = doubt.evaluation();
         List<Integer> inTheWay = alternatives.results(failed.atom(), failed.expression(), failed.terms()).stream()
@@ -140,13 +174,17 @@ final class Blame {
     }
 
     private BitSet items(Evaluation failed, Diagnosis.Finding finding, IntPredicate arguments) {
+        return items(trace(failed, finding, arguments));
+    }
+
+    private Provenance trace(Evaluation failed, Diagnosis.Finding finding, IntPredicate arguments) {
         Provenance provenance = new Provenance(flow);
         for (Reads.Field field : finding.fields()) {
             if (arguments.test(field.argument())) {
                 provenance.trace(failed.atom(), failed.terms().get(field.argument()), field.path());
             }
         }
-        return items(provenance);
+        return provenance;
     }
 
     /** An atom's own state is no suspect, since emptying it could stop the connector for good. */

@@ -39,6 +39,7 @@ public final class Circuit {
     private final List<Cut> openCuts;
     private final List<String> nodeNames;
     private final @Nullable Object[] behaviour;
+    private final BitSet startedByItems = new BitSet(0);
     private final BitSet ownState = new BitSet(0);
 
     public Circuit(List<Fragment> fragments) {
@@ -70,6 +71,7 @@ public final class Circuit {
             if (source.behaviour() instanceof RuleTable rules) {
                 for (int cell = 0; cell < rules.cells.length; cell++) {
                     ownState.set(rules.cells[cell], !rules.holdsItems(cell));
+                    startedByItems.set(rules.cells[cell], rules.startsWithItem(cell));
                 }
             }
             firstOutput[atom] = firstWire[atom] + source.inputs().length;
@@ -132,6 +134,11 @@ public final class Circuit {
             case RULES -> rules(atom).originates;
             default -> false;
         };
+    }
+
+    /** See {@link RuleTable#startsWithItem}. */
+    boolean startsWithItem(int terminal) {
+        return startedByItems.get(terminal);
     }
 
     /** Whether the terminal is a cell that does not just {@linkplain RuleTable#holdsItems hold items}. */

@@ -104,6 +104,11 @@ public interface Ends {
     @Nullable
     Value cell(int end);
 
+    /** Whether a step is known to have put a ready cell's content there while it was empty, and none has changed it. */
+    default boolean hasFirstContent(int end) {
+        return false;
+    }
+
     /** The size of the largest value for which a ready cell has memory. Its automaton is woken when that grows. */
     default int cellRoom(int end) {
         return Integer.MAX_VALUE;

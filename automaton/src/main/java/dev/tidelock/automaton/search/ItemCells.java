@@ -22,11 +22,7 @@ final class ItemCells {
      * Where content can come back through other cells, that rule must be for when the cell is empty.
      */
     static BitSet of(List<Rule> rules) {
-        List<Update> updates = rules.stream()
-                .flatMap(rule -> rule.updates().stream()
-                        .filter(update -> !update.term().equals(new Term.Memory(update.target())))
-                        .map(update -> describe(rule, update)))
-                .toList();
+        List<Update> updates = updates(rules);
         Map<Integer, BitSet> flows = flows(updates);
         BitSet totals = new BitSet();
         updates.stream()
@@ -42,6 +38,25 @@ final class ItemCells {
         BitSet holders = fedBy(filled, flows(refills));
         filled.forEach(holders::set);
         return holders;
+    }
+
+    /** Of the cells that are not {@code holders}, those that start with an item whenever they are empty. */
+    static BitSet startedByItems(List<Rule> rules, BitSet holders) {
+        BitSet started = new BitSet();
+        updates(rules).stream()
+                .filter(update -> update.onlyIfEmpty() && !holders.get(update.target()))
+                .filter(update -> update.readsInput() || !update.readsCells().isEmpty())
+                .filter(update -> update.readsCells().stream().allMatch(holders::get))
+                .forEach(update -> started.set(update.target()));
+        return started;
+    }
+
+    private static List<Update> updates(List<Rule> rules) {
+        return rules.stream()
+                .flatMap(rule -> rule.updates().stream()
+                        .filter(update -> !update.term().equals(new Term.Memory(update.target())))
+                        .map(update -> describe(rule, update)))
+                .toList();
     }
 
     /** By cell, those that are made from it. */

@@ -70,11 +70,13 @@ public final class RuleTable {
     final BitSet originated = new BitSet();
 
     private final BitSet itemCells;
+    private final BitSet startedByItems;
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
     RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
         this.cells = cells;
         itemCells = ItemCells.of(rules);
+        startedByItems = ItemCells.startedByItems(rules, itemCells);
         feeds = new BitSet[outputs];
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
@@ -88,6 +90,11 @@ public final class RuleTable {
     /** See {@link ItemCells}. */
     public boolean holdsItems(int cell) {
         return itemCells.get(cell);
+    }
+
+    /** See {@link ItemCells#startedByItems}. */
+    public boolean startsWithItem(int cell) {
+        return startedByItems.get(cell);
     }
 
     private Row row(Rule rule, int inputs) {

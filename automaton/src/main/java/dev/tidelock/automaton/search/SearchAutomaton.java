@@ -479,5 +479,10 @@ final class SearchAutomaton implements Automaton {
         public @Nullable Value cell(int end) {
             return ends.cell(end);
         }
+
+        @Override
+        public boolean hasFirstContent(int end) {
+            return ends.hasFirstContent(end);
+        }
     }
 }

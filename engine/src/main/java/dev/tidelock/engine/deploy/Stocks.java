@@ -115,8 +115,7 @@ public final class Stocks {
             } else if (stored == null) {
                 return null;
             } else if (move.total() == Move.INTO_CELL) {
-                run.add(List.of(
-                        new Effect.Use(move.end(), 0, 0, 0, open(Objects.requireNonNull(move.letter())), null)));
+                run.add(List.of(EndStore.filling(move.end(), open(Objects.requireNonNull(move.letter())), true)));
             } else if (stored.keyed() != null) {
                 run.add(stored.keyed().describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {

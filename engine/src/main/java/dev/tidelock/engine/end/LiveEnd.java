@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,16 @@ public abstract class LiveEnd {
 
     /** A cell's content, whatever rounds in flight will make of it. */
     public abstract @Nullable Value settledContent();
+
+    /** As {@link #hasFirstContent}, of the {@link #settledContent}. */
+    public boolean hasSettledFirstContent() {
+        return false;
+    }
+
+    /** See {@link Ends#hasFirstContent}. */
+    public boolean hasFirstContent() {
+        return hasSettledFirstContent() && Objects.equals(content(), settledContent());
+    }
 
     /** Whether no step may use the end, for a cause other than its lanes and its owner. */
     public boolean isBlocked() {

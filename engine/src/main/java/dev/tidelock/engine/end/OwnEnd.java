@@ -52,6 +52,11 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     @Override
+    public boolean hasSettledFirstContent() {
+        return store.hasFirstContent();
+    }
+
+    @Override
     public @Nullable Chain knownOwner() {
         return owner;
     }

@@ -7,6 +7,7 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ring;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MirrorEnd extends LiveEnd {
     private final Map<Integer, MirrorLane> lanes = new LinkedHashMap<>();
     private @Nullable Value content;
+    private boolean firstContent;
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean certain;
@@ -77,6 +79,7 @@ final class MirrorEnd extends LiveEnd {
         heldFromBefore &= region.part.self.equals(offeredOwner);
         if (offer.getContentChanged()) {
             content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
+            firstContent = offer.getFirstContent();
             contentUnreported = true;
         }
         for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
@@ -114,6 +117,7 @@ final class MirrorEnd extends LiveEnd {
             lane.moveTo(use.lastIndex() + 1);
             lane.refresh();
         } else if (kind() == End.Kind.CELL) {
+            firstContent = EndStore.isFirstAfter(content, firstContent, use.value());
             content = use.value();
         }
     }
@@ -131,6 +135,11 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public @Nullable Value settledContent() {
         return content;
+    }
+
+    @Override
+    public boolean hasSettledFirstContent() {
+        return firstContent;
     }
 
     @Override

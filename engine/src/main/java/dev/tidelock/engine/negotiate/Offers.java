@@ -236,7 +236,7 @@ final class Offers {
         }
         if (end.kind() == End.Kind.CELL && end.contentUnreported) {
             end.contentUnreported = false;
-            offer.setContentChanged(true);
+            offer.setContentChanged(true).setFirstContent(end.hasSettledFirstContent());
             hurry(Urgency.NOW);
             Value content = end.settledContent();
             if (content != null) {

@@ -36,6 +36,7 @@ final class Snapshot implements Ends {
             List<Head> heads,
             List<Value> sample,
             @Nullable Value cell,
+            boolean firstContent,
             int cellRoom) {}
 
     private final View view;
@@ -107,6 +108,11 @@ final class Snapshot implements Ends {
     @Override
     public @Nullable Value cell(int end) {
         return states.get(end).cell();
+    }
+
+    @Override
+    public boolean hasFirstContent(int end) {
+        return states.get(end).firstContent();
     }
 
     @Override
@@ -187,6 +193,7 @@ final class Snapshot implements Ends {
                 heads,
                 view.sample(index),
                 content(index),
+                view.hasFirstContent(index),
                 view.cellRoom(index));
     }
 

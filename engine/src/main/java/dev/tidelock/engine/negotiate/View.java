@@ -187,4 +187,9 @@ final class View implements Ends {
     public @Nullable Value cell(int end) {
         return ends[end].content();
     }
+
+    @Override
+    public boolean hasFirstContent(int end) {
+        return ends[end].hasFirstContent();
+    }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable state behind one end: a port's ledgers, a buffer's items or a cell's content. */
 public final class EndStore {
+    /** As the fingerprint of a use that rebuilds a cell, where release 0.4.0 ignores it. */
+    private static final long FIRST_CONTENT = 1;
+
     private final int index;
     private final End end;
     private final SequencedMap<Integer, Ledger> ledgers = new LinkedHashMap<>();
@@ -29,6 +32,7 @@ public final class EndStore {
     KeyedStore keyed;
 
     private @Nullable Value content;
+    private boolean firstContent;
     private Effect.@Nullable Credit credit;
 
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
@@ -139,6 +143,21 @@ public final class EndStore {
         return content;
     }
 
+    /** Whether a step put the content into the empty cell, and none has changed it. */
+    public boolean hasFirstContent() {
+        return firstContent;
+    }
+
+    /** Sets a cell other than by a step. */
+    public static Effect.Use filling(int cell, @Nullable Value content, boolean first) {
+        return new Effect.Use(cell, 0, 0, first ? FIRST_CONTENT : 0, content, null);
+    }
+
+    /** Whether a cell {@linkplain #hasFirstContent has its first content} after a step. */
+    public static boolean isFirstAfter(@Nullable Value content, boolean first, @Nullable Value next) {
+        return next != null && (content == null || (first && next.equals(content)));
+    }
+
     /** Whether this is a cell with a content that a new deployment would not start with. */
     public boolean holdsValue() {
         return content != null && !content.equals(end.initial());
@@ -165,7 +184,7 @@ public final class EndStore {
                     out.accept(credit);
                 }
             }
-            case CELL -> out.accept(new Effect.Use(index, 0, 0, 0, content, null));
+            case CELL -> out.accept(filling(index, content, firstContent));
         }
     }
 
@@ -249,7 +268,10 @@ public final class EndStore {
             case PUT, TAKE -> ledger(lane).settle(step, fingerprint, value);
             case PUSH -> items.add(requireNonNull(value));
             case POP -> items.dropBefore(items.start() + 1);
-            case CELL -> replaceContent(value);
+            case CELL -> {
+                firstContent = step == 0 ? fingerprint == FIRST_CONTENT : isFirstAfter(content, firstContent, value);
+                replaceContent(value);
+            }
         }
     }
 

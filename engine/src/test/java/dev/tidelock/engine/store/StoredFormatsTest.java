@@ -57,10 +57,19 @@ class StoredFormatsTest {
                     .as("a run took that item, and the next is sealed")
                     .isNotNull();
         }
+        Store expected = Samples.store(version);
+        // Those releases did not record that a cell has its first content, so it counts as a total.
+        expected.part(2).ends().get(4).use(EndStore.filling(4, Samples.BYTES, false));
         assertThat(store.parts().stream().map(StoredFormatsTest::contents))
-                .containsExactlyInAnyOrderElementsOf(Samples.store(version).parts().stream()
+                .containsExactlyInAnyOrderElementsOf(expected.parts().stream()
                         .map(StoredFormatsTest::contents)
                         .toList());
+    }
+
+    @Test
+    void aCopyKnowsThatACellHasItsFirstContent() {
+        assertThat(Samples.store(Format.VERSION).copy().part(2).ends().get(4).hasFirstContent())
+                .isTrue();
     }
 
     @Test

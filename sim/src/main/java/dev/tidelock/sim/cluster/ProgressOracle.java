@@ -259,6 +259,11 @@ final class ProgressOracle {
             return ends.get(index).content();
         }
 
+        @Override
+        public boolean hasFirstContent(int index) {
+            return ends.get(index).hasFirstContent();
+        }
+
         /** How long a read of the end's first item has taken so far. */
         long readingNanos(int index) {
             EndStore pop = ends.get(index);

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlameTest {
     private static final String DIRECT = "sync(request, a) fifo<10>(free, b) ";
     private static final String QUEUED = "fifo<10>(request, a) fifo<10>(free, b) ";
+    private static final String DOUBLED_TOTAL =
+            "sync(request, a) sync(free, a) readwrite<\"a + b\">(t, a) transformer<\"value * 2\">(t, c)";
 
     /** Channels from a and b to c, with a good and a bad item for each. */
     record Join(String channels, String goodA, String badA, String goodB, String badB) {}
@@ -382,7 +384,7 @@ class BlameTest {
     @Test
     void aRunningTotalIsNotBlamed() {
         Booking booking = new Booking("fifo1(request, a) sync(free, a) readwrite<\"b / a\">(c, a)");
-        booking.free("0");
+        booking.free("1", "0");
 
         booking.request("1", 1);
 
@@ -399,6 +401,49 @@ class BlameTest {
 
         assertThat(booking.deadLetters.taken).isEmpty();
         assertThat(booking.booked.taken).contains(json("3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a=1", "booked=1", "a=1 t=1 c=2 booked=2", "free=1 request=2"})
+    void aBadFirstItemIsNoTotal(String placement) {
+        Booking booking = new Booking(DOUBLED_TOTAL, placement);
+        booking.free("'x'");
+        booking.cluster.run(100);
+
+        booking.request("1", 1);
+        booking.cluster.run(100);
+
+        assertThat(booking.deadLetters.taken).containsExactly(value("'x'"));
+        assertThat(booking.booked.taken).contains(json("2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"a * b; null; 3", "b / a; 0; 3", "[a[0] + b[0]]; []; [3]"})
+    void norDoesItCostTheItemsThatAreAddedToIt(String sum, String bad, String good) {
+        Booking booking = new Booking("fifo1(request, a) sync(free, a) readwrite<\"" + sum + "\">(c, a)");
+        booking.free(bad);
+
+        booking.request(good, 2);
+
+        assertThat(booking.deadLetters.taken).containsExactly(json(bad));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void onceAnItemIsAddedTheTotalStays(int puts) {
+        var cluster = new Lockstep("(free, request, c) { " + DOUBLED_TOTAL + " }", "c=1");
+        Service writer = cluster.open("free");
+        Service deadLetters = cluster.open("dead-letter");
+        Collections.nCopies(puts, json("0.5")).forEach(writer::put);
+        cluster.run(100);
+
+        cluster.open("c").take();
+        deadLetters.take();
+        cluster.run(100);
+
+        assertThat(deadLetters.taken).hasSize(puts == 1 ? 1 : 0);
     }
 
     private static Value value(String text) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
- * that step is ready. An expression blames only a cell that holds items, and never an automaton's own state.
+ * that step is ready. An expression blames only a cell that holds items or starts with one, and no other state of an automaton.
  */
 public final class CellFailures {
     /** The cell numbered {@code index} of the automaton {@code channel}. */
@@ -211,7 +211,12 @@ public final class CellFailures {
     }
 
     private boolean holdsItems(Cell cell) {
-        return isRefilled(((Primitive.Rules) wiring.primitive(cell.channel())).rules(), cell.index(), new HashSet<>());
+        List<Rule> rules = ((Primitive.Rules) wiring.primitive(cell.channel())).rules();
+        return isRefilled(rules, cell.index(), new HashSet<>()) || startsWithItem(rules, cell.index());
+    }
+
+    private static boolean startsWithItem(List<Rule> rules, int cell) {
+        return getsItem(rules, rule -> isForEmpty(rule, cell), cell, new HashSet<>());
     }
 
     /** Whether an input's item can get into the cell, though it and the cells on the way were emptied. A total never counts. */
@@ -221,10 +226,19 @@ public final class CellFailures {
                 || rules.stream().flatMap(rule -> sources(rule, cell)).anyMatch(self::equals)) {
             return false;
         }
-        Set<Guard> ifEmpty = Set.of(new Guard.Equal(self, new Term.Empty()), new Guard.Equal(new Term.Empty(), self));
         boolean inRing = comesFrom(rules, cell, cell, new HashSet<>());
+        return getsItem(rules, rule -> !inRing || isForEmpty(rule, cell), cell, seen);
+    }
+
+    private static boolean isForEmpty(Rule rule, int cell) {
+        Term self = new Term.Memory(cell);
+        return rule.guards().contains(new Guard.Equal(self, new Term.Empty()))
+                || rule.guards().contains(new Guard.Equal(new Term.Empty(), self));
+    }
+
+    private static boolean getsItem(List<Rule> rules, Predicate<Rule> by, int cell, Set<Integer> seen) {
         return rules.stream()
-                .filter(rule -> !inRing || rule.guards().stream().anyMatch(ifEmpty::contains))
+                .filter(by)
                 .flatMap(rule -> sources(rule, cell))
                 .anyMatch(term -> term instanceof Term.Input
                         || (term instanceof Term.Memory(int other) && isRefilled(rules, other, seen)));
