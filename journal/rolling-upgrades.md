@@ -60,6 +60,7 @@ newest, and writes the one that its view of the catalog names.
 |---|---|
 | A hello names the level that its sender requires, and the newest that it reads. Servers talk if each reads what the other requires. | Releases mix, and an earlier one is sent nothing that it cannot read, even on an empty or old folder. |
 | `upgrade --finish` has every member save the level, as an empty file `level-N`, and require it. Only then does the catalog name it. | A server that is taken back meanwhile either holds the level down or cannot start. Shards need not switch at one instant. |
+| A backup names its catalog's level, as a later version of its records, which 0.4.0 checks too. | A cluster at a lower level refuses it. |
 | A server that joins later requires the level from its first view on. A new cluster begins at its founder's newest. | No command is needed for either. |
 | A starting server stops when its cluster requires a level that it lacks. One that the catalog has let in only hangs up. | A stray server cannot stop a running cluster. |
 

@@ -1,5 +1,7 @@
 package dev.tidelock.cluster;
 
+import static dev.tidelock.cluster.Operator.catalog;
+import static dev.tidelock.cluster.Operator.watch;
 import static dev.tidelock.cluster.TestCluster.at;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,16 +10,12 @@ import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Undeploy;
-import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.Copy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,18 +131,5 @@ class AdminAnswersTest {
 
     private static <T> CompletableFuture<T> aside(Supplier<T> call) {
         return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
-    }
-
-    /** Returns as soon as the catalog is as wanted, or the call has ended. */
-    private static void watch(
-            TestCluster cluster, String server, CompletableFuture<?> call, Predicate<Catalog> wanted) {
-        while (!call.isDone() && !wanted.test(catalog(cluster, server))) {
-            Thread.onSpinWait();
-        }
-    }
-
-    private static Catalog catalog(TestCluster cluster, String server) {
-        var copy = (Copy) requireNonNull(cluster.member(server).copy(Shard.CATALOG));
-        return requireNonNull(copy.catalog()).catalog();
     }
 }

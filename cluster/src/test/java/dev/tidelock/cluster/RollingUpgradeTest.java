@@ -3,12 +3,16 @@ package dev.tidelock.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.Restores;
 import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Release;
+import dev.tidelock.net.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +42,27 @@ class RollingUpgradeTest {
     private static void start(TestCluster cluster, String server, int newestLevel) {
         cluster.newestLevels.put(server, newestLevel);
         cluster.start(server);
+    }
+
+    @Test
+    void aBackupIsRestoredOnlyWhereEveryServerReadsItsLevel() {
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
+            start(cluster, "a1", Levels.FIRST);
+            cluster.awaitWhole();
+            restart(cluster, "a1", NOW);
+            cluster.awaitWhole();
+            BackupAdmin backups = cluster.admin().backups();
+            assertThat(backups.capture(new Backup()).formats())
+                    .as("what release 0.4.0 reads")
+                    .isEqualTo(new Backup.Formats(Release.VERSION, 3, 5));
+            Backup.Formats later = Restores.formatsAt(NOW);
+            assertThatThrownBy(() -> backups.begin(new Restore("id", later, Map.of(), List.of())))
+                    .hasMessageContaining("`upgrade --finish`");
+
+            cluster.admin().upgrade(FINISH);
+            assertThat(backups.capture(new Backup()).formats()).isEqualTo(later);
+            assertThat(later.records()).isGreaterThan(5);
+        }
     }
 
     @Test
@@ -99,7 +124,7 @@ class RollingUpgradeTest {
 
     @Test
     void aNewFormatNeedsANewLevel() {
-        Map<Integer, List<Integer>> formatsByLevel = Map.of(1, List.of(3, 3, 5));
+        Map<Integer, List<Integer>> formatsByLevel = Map.of(1, List.of(3, 3, 5), 2, List.of(3, 3, 5));
         assertThat(List.of(Catalog.FORMAT, Layout.FORMAT, Format.VERSION))
                 .as("see 'Levels of formats' in docs/architecture.md")
                 .isEqualTo(formatsByLevel.get(NOW));

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Captures;
 import dev.tidelock.cluster.shard.LeaderCalls;
+import dev.tidelock.net.Levels;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -118,6 +119,7 @@ final class BackupCut {
                 .equals(captures.stream().map(Backup.Capture::shard).toList())) {
             throw Waiting.unavailable("a shard was added meanwhile");
         }
-        return new Backup.Reply(id, Restores.FORMATS, listing.connectors(), captures);
+        return new Backup.Reply(
+                id, Restores.formatsAt(Math.max(Levels.FIRST, listing.level())), listing.connectors(), captures);
     }
 }

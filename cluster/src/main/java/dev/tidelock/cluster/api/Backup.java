@@ -33,8 +33,16 @@ public record Backup() {
     /** The catalog is among the captures, as shard 0. */
     public record Reply(String id, Formats formats, List<String> connectors, List<Capture> captures) {}
 
-    /** What a server must be able to read in order to restore the backup, and the release that wrote it. */
-    public record Formats(String release, int catalog, int records) {}
+    /**
+     * What a server must be able to read in order to restore the backup, and the release that wrote it.
+     *
+     * @param records their version, and one more for each level after the first. Release 0.4.0 would overlook another field.
+     */
+    public record Formats(String release, int catalog, int records) {
+        public boolean exceed(Formats readable) {
+            return catalog > readable.catalog || records > readable.records;
+        }
+    }
 
     /**
      * One shard's state.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the catalog when it began
  * @param id a digest of all that the call said, and the version that it gave its subject
  * @param subject what it changes
+ * @param work once it has found something to do, the lines that tell what
  * @param refusal if it ended with nothing changed
  * @param reply packed, if it ended well
  */
@@ -22,6 +23,7 @@ public record RecentCall(
         long version,
         String id,
         String subject,
+        @Nullable List<String> work,
         @Nullable Refusal refusal,
         @Nullable ByteString reply) {
     public static final int KEPT = 256;
@@ -39,12 +41,16 @@ public record RecentCall(
                 .toList();
     }
 
+    public RecentCall working(List<String> lines) {
+        return new RecentCall(number, version, id, subject, lines, null, null);
+    }
+
     public RecentCall refused(Refusal how) {
-        return new RecentCall(number, version, id, subject, how, null);
+        return new RecentCall(number, version, id, subject, null, how, null);
     }
 
     public RecentCall answered(ByteString packed) {
-        return new RecentCall(number, version, id, subject, null, packed);
+        return new RecentCall(number, version, id, subject, null, null, packed);
     }
 
     String key() {

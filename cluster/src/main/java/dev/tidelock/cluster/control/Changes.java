@@ -19,12 +19,13 @@ import dev.tidelock.cluster.rpc.Waiting;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,7 @@ public final class Changes {
      * @param atOnce what need not wait for earlier calls, since it ends what they wait for
      * @throws StaleVersionException if the copy names another version
      */
-    ByteString answer(Copy copy, Subject subject, Runnable atOnce, Supplier<?> work) {
+    ByteString answer(Copy copy, Subject subject, Runnable atOnce, Function<Attempt, ?> work) {
         var mine = new CompletableFuture<ByteString>();
         CompletableFuture<ByteString> other = running.putIfAbsent(copy.id(), mine);
         if (other != null) {
@@ -108,7 +109,7 @@ public final class Changes {
         }
     }
 
-    private ByteString run(Admission admission, Runnable atOnce, Supplier<?> work) {
+    private ByteString run(Admission admission, Runnable atOnce, Function<Attempt, ?> work) {
         writer.accept(admission::decide);
         if (admission.objection != null) {
             throw admission.objection;
@@ -119,8 +120,8 @@ public final class Changes {
         ByteString reply;
         try {
             atOnce.run();
-            Waiting.result(admission.earlierWork);
-            reply = Codec.pack(work.get());
+            Waiting.result(admission.earlierCalls);
+            reply = Codec.pack(work.apply(admission));
         } catch (ClusterException e) {
             if (e.kind() == ClusterException.Kind.UNAVAILABLE) {
                 throw e;
@@ -142,12 +143,14 @@ public final class Changes {
     }
 
     private void save(String id, UnaryOperator<RecentCall> ending) {
-        writer.accept(edit -> {
-            RecentCall ended = recent(edit).computeIfPresent(id, (_, call) -> ending.apply(call));
-            if (ended != null) {
-                edit.put(ended);
-            }
-        });
+        writer.accept(edit -> amend(edit, id, ending));
+    }
+
+    private void amend(Edit edit, String id, UnaryOperator<RecentCall> change) {
+        RecentCall changed = recent(edit).computeIfPresent(id, (_, call) -> change.apply(call));
+        if (changed != null) {
+            edit.put(changed);
+        }
     }
 
     private SequencedMap<String, RecentCall> recent(Edit edit) {
@@ -161,19 +164,38 @@ public final class Changes {
     }
 
     /** Whether one copy may act. An objection is told only once what it rests on has committed. */
-    private final class Admission {
+    private final class Admission implements Attempt {
         private final Copy copy;
         private final Subject subject;
         private final CompletableFuture<?> ended;
-        private CompletableFuture<?> earlierWork = CompletableFuture.completedFuture(null);
+        private CompletableFuture<?> earlierCalls = CompletableFuture.completedFuture(null);
         private @Nullable ClusterException objection;
         private @Nullable ByteString firstReply;
         private boolean mayHaveActed;
+        private @Nullable List<String> earlierWork;
 
         Admission(Copy copy, Subject subject, CompletableFuture<?> ended) {
             this.copy = copy;
             this.subject = subject;
             this.ended = ended;
+        }
+
+        @Override
+        public String callId() {
+            return copy.id();
+        }
+
+        @Override
+        public void noteWork(Edit edit, List<String> lines) {
+            List<String> kept = Codec.write(lines).size() <= REPLY_BYTES
+                    ? List.copyOf(lines)
+                    : List.of(lines.size() + " lines, which were too many to keep for a repeat");
+            amend(edit, copy.id(), call -> call.working(kept));
+        }
+
+        @Override
+        public Optional<List<String>> earlierWork() {
+            return Optional.ofNullable(earlierWork);
         }
 
         void decide(Edit edit) {
@@ -203,6 +225,7 @@ public final class Changes {
                         known.refusal().kind(), known.refusal().message());
             } else if (present.equals(known.id())) {
                 mayHaveActed = subject.stamp().applyAsLong(catalog) > known.version();
+                earlierWork = known.work();
                 takeTurn();
             } else {
                 objection = new ClusterException(
@@ -215,7 +238,7 @@ public final class Changes {
         private void begin(Edit edit) {
             SequencedMap<String, RecentCall> calls = recent(edit);
             long number = calls.isEmpty() ? 0 : calls.lastEntry().getValue().number() + 1;
-            var call = new RecentCall(number, edit.version(), copy.id(), subject.label(), null, null);
+            var call = new RecentCall(number, edit.version(), copy.id(), subject.label(), null, null, null);
             edit.put(call);
             edit.setVersion(subject, call.id());
             calls.putLast(call.id(), call);
@@ -225,9 +248,10 @@ public final class Changes {
         }
 
         private void takeTurn() {
-            earlierWork = lastTurns.getOrDefault(subject.label(), earlierWork);
+            earlierCalls = lastTurns.getOrDefault(subject.label(), earlierCalls);
             lastTurns.put(
-                    subject.label(), CompletableFuture.allOf(earlierWork, ended).exceptionally(_ -> null));
+                    subject.label(),
+                    CompletableFuture.allOf(earlierCalls, ended).exceptionally(_ -> null));
         }
     }
 }

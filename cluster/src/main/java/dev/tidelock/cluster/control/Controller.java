@@ -118,7 +118,7 @@ public final class Controller implements Copy.CatalogDuty {
             ExecutorService threads) {}
 
     private interface Change<Q, R> {
-        R make(Term term, Q request, String callId);
+        R make(Term term, Q request, Attempt attempt);
     }
 
     /** The heap that a deploy's request takes once it is decoded, for each of its bytes. */
@@ -176,7 +176,7 @@ public final class Controller implements Copy.CatalogDuty {
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),
                 (term, request) -> term.deployer().abandonIfForced(request),
-                (term, request, id) -> term.deployer().undeploy(request, id));
+                (term, request, attempt) -> term.deployer().undeploy(request, attempt.callId()));
         serveChange(
                 DRAIN,
                 request -> Subject.server(request.server()),
@@ -193,17 +193,18 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 PURGE,
                 request -> Subject.connector(request.connector()),
-                (term, request, id) -> term.deployer().purge(request, id));
+                (term, request, attempt) -> term.deployer().purge(request, attempt.callId()));
         for (var method : List.of(DEAD_RETRY, DEAD_DROP)) {
             serveChange(
                     method,
                     request -> Subject.connector(request.connector()),
-                    (term, request, id) -> term.deployer().release(request, method.equals(DEAD_RETRY), id));
+                    (term, request, attempt) ->
+                            term.deployer().release(request, method.equals(DEAD_RETRY), attempt.callId()));
         }
         serveChange(
                 MOVE,
                 request -> Subject.connector(request.connector()),
-                (term, request, _) -> term.moves().answer(request));
+                (term, request, attempt) -> term.moves().answer(request, attempt));
         serve(CONFIRM, (term, version) -> {
             Rollbacks.requireWorking(term.writer().committed());
             term.writer().confirm();
@@ -219,7 +220,7 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 Restores.ABANDON,
                 _ -> Subject.RESTORE,
-                (term, _, _) -> term.restores().abandon());
+                (term, _, attempt) -> term.restores().abandon(attempt));
         serve(TOP, (term, _) -> term.balancing().top());
         serveChange(
                 BALANCE,
@@ -275,9 +276,9 @@ public final class Controller implements Copy.CatalogDuty {
                     Rollbacks.requireWorking(term.writer().committed());
                     Q request = Codec.read(copy.request(), method.request());
                     Subject subject = subjects.apply(request);
-                    Supplier<R> work = () -> answer(method, () -> handler.make(term, request, copy.id()));
+                    Function<Attempt, R> work = attempt -> answer(method, () -> handler.make(term, request, attempt));
                     if (subject == null) {
-                        return Codec.pack(work.get());
+                        return Codec.pack(work.apply(Attempt.QUESTION));
                     }
                     if (!subject.existsIn(term.writer().committed())) {
                         term.writer().confirm();
@@ -305,7 +306,8 @@ public final class Controller implements Copy.CatalogDuty {
                             copy,
                             Subject.connector(request.name()),
                             () -> {},
-                            () -> withRoom.apply(() -> term.deployer().deploy(request, checked.digest())));
+                            attempt ->
+                                    withRoom.apply(() -> term.deployer().deploy(request, checked.digest(), attempt)));
         } catch (StaleVersionException stale) {
             if (!copy.ifVersion().isEmpty()) {
                 throw stale;

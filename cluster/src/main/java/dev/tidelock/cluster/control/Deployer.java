@@ -80,8 +80,8 @@ final class Deployer {
         });
     }
 
-    Deploy.Reply deploy(Deploy request, String digest) {
-        return whenSettled(request.name(), () -> deploySettled(request, digest));
+    Deploy.Reply deploy(Deploy request, String digest, Attempt attempt) {
+        return whenSettled(request.name(), () -> deploySettled(request, digest, attempt));
     }
 
     /** Answers a deploy that would change nothing: the same again, or a change that is not confirmed. Empty for any other. */
@@ -95,15 +95,16 @@ final class Deployer {
             } else if (running == null || request.confirm()) {
                 return Optional.empty();
             }
-            return Optional.of(deploySettled(request, digest));
+            return Optional.of(deploySettled(request, digest, Attempt.QUESTION));
         });
     }
 
-    private Deploy.Reply deploySettled(Deploy request, String digest) {
+    private Deploy.Reply deploySettled(Deploy request, String digest, Attempt attempt) {
         String name = request.name();
         Deployment running = writer.committed().deployed(name);
         if (running != null && isSame(running.layout(), digest)) {
-            return reply(request, running.layout(), false, true, List.of());
+            Optional<List<String>> made = attempt.earlierWork();
+            return reply(request, running.layout(), made.isPresent(), true, made.orElse(List.of()));
         }
         // Only rules can cut a region, and so give its other nodes a choice of sites.
         Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
@@ -139,6 +140,7 @@ final class Deployer {
                     running == null
                             ? new Deployment(name, Stage.INSTALLING, layout, before == null ? null : before.layout())
                             : new Deployment(name, Stage.FREEZING, running.layout(), layout));
+            attempt.noteWork(edit, difference);
         });
         rollouts.finish(name);
         Layout layout = writer.committed().requireDeployed(name).layout();

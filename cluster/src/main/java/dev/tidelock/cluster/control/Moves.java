@@ -79,7 +79,7 @@ final class Moves {
         });
     }
 
-    Move.Reply answer(Move request) {
+    Move.Reply answer(Move request, Attempt attempt) {
         String name = request.connector();
         String server = request.to();
         if ((server == null) != request.release()) {
@@ -88,14 +88,14 @@ final class Moves {
         writer.committed().requireDeployed(name);
         return deployer.whenSettled(name, () -> {
             if (server != null) {
-                return moveTo(name, server);
+                return moveTo(name, server, attempt);
             }
             change(name, layout -> layout.withKeptAt(null));
             return new Move.Reply(name, null, false, "The balancer may move " + name + ".");
         });
     }
 
-    private Move.Reply moveTo(String name, String server) {
+    private Move.Reply moveTo(String name, String server, Attempt attempt) {
         Catalog catalog = writer.committed();
         Layout layout = catalog.requireDeployed(name).layout();
         List<Shard> there = shardsOf(catalog, server);
@@ -117,6 +117,9 @@ final class Moves {
         }
         Shard target = trip.map(Trip::to).orElse(there.getFirst());
         awaitLead(server, target, layout);
+        if (moves) {
+            writer.update(edit -> attempt.noteWork(edit, List.of()));
+        }
         if (trip.isPresent() && loose.size() <= 1) {
             travel(writer.committed().requireDeployed(name), trip.get());
         } else if (moves) {
@@ -130,7 +133,7 @@ final class Moves {
         return new Move.Reply(
                 name,
                 server,
-                moves,
+                moves || attempt.earlierWork().isPresent(),
                 name + " runs on " + server + (whole ? "" : ", as far as its placement rules allow")
                         + ", and stays until `tidelock move " + name + " --release`.");
     }

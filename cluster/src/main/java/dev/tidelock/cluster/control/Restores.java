@@ -22,6 +22,7 @@ import dev.tidelock.cluster.shard.Leaders;
 import dev.tidelock.cluster.shard.Loads;
 import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Release;
+import dev.tidelock.net.Levels;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -41,9 +42,6 @@ public final class Restores {
     private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
     private static final Duration SHARD_PATIENCE = Duration.ofSeconds(30);
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
-
-    /** What this release writes, and the latest that it reads. */
-    public static final Backup.Formats FORMATS = new Backup.Formats(Release.VERSION, Catalog.FORMAT, Format.VERSION);
 
     public static final Method<Restore.Piece, Boolean> LOAD =
             new Method<>("restore-catalog", Restore.Piece.class, Boolean.class);
@@ -95,8 +93,8 @@ public final class Restores {
     }
 
     synchronized Restore.Begun begin(Restore request) {
-        requireReadable(request.formats());
         writer.confirm();
+        requireReadable(request.formats(), writer.committed().level());
         BackupCatalog backup = backup(request);
         var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
         if (!isAt(request, Stage.LOADING)) {
@@ -141,15 +139,18 @@ public final class Restores {
         return new Restore.Reply(connectors, plan.notes());
     }
 
-    synchronized Restore.Abandoned abandon() {
+    synchronized Restore.Abandoned abandon(Attempt attempt) {
         writer.confirm();
         boolean unfinished = RestoreMark.isUnfinished(writer.committed());
         if (unfinished) {
             String id = UUID.randomUUID().toString();
-            writer.update(edit -> edit.put(new RestoreMark(id, Stage.EMPTYING)));
+            writer.update(edit -> {
+                edit.put(new RestoreMark(id, Stage.EMPTYING));
+                attempt.noteWork(edit, List.of());
+            });
             emptyShards(id, Stage.OVER);
         }
-        return new Restore.Abandoned(unfinished);
+        return new Restore.Abandoned(unfinished || attempt.earlierWork().isPresent());
     }
 
     private static void prepare(Edit edit, Restore request, RestorePlan plan) {
@@ -244,10 +245,18 @@ public final class Restores {
         return new BackupCatalog(loaded, request.sites());
     }
 
-    private static void requireReadable(Backup.Formats formats) {
-        if (formats.catalog() > FORMATS.catalog() || formats.records() > FORMATS.records()) {
+    /** Those of a backup of a cluster at that level. */
+    public static Backup.Formats formatsAt(int level) {
+        return new Backup.Formats(Release.VERSION, Catalog.FORMAT, Format.VERSION + level - Levels.FIRST);
+    }
+
+    static void requireReadable(Backup.Formats formats, int level) {
+        if (formats.exceed(formatsAt(Release.newestLevel()))) {
             throw RestorePlan.refuse(
-                    "the backup needs release " + formats.release() + ", and the servers run " + FORMATS.release());
+                    "the backup needs release " + formats.release() + ", and the servers run " + Release.VERSION);
+        }
+        if (formats.exceed(formatsAt(level))) {
+            throw RestorePlan.refuse("the backup has later formats than this cluster; run `upgrade --finish` first");
         }
     }
 

@@ -46,8 +46,8 @@ public final class Captures {
     /** The listing is there for the catalog only. */
     public record Released(Backup.Capture capture, @Nullable Listing listing) {}
 
-    /** What the captured catalog has. */
-    public record Listing(List<Integer> shards, List<String> connectors, boolean restoring) {}
+    /** What the captured catalog has. Release 0.4.0 sends no level. */
+    public record Listing(List<Integer> shards, List<String> connectors, boolean restoring, int level) {}
 
     /** It takes an order only so that the code for reading one is loaded before any shard is held. */
     public static final Method<Order, Leader> FIND = new Method<>("backup-find", Order.class, Leader.class);
@@ -179,7 +179,10 @@ public final class Captures {
 
     private static Listing listing(Catalog catalog) {
         return new Listing(
-                List.copyOf(catalog.shards().rows().keySet()), catalog.connectors(), RestoreMark.isUnfinished(catalog));
+                List.copyOf(catalog.shards().rows().keySet()),
+                catalog.connectors(),
+                RestoreMark.isUnfinished(catalog),
+                catalog.level());
     }
 
     private static String key(String id, int shard) {

@@ -96,7 +96,7 @@ class ChangesTest {
         String first = answer(call("first", "s0"), () -> {
             Call next = call("second", "s0");
             Thread.startVirtualThread(() -> second.complete(
-                    changes.answer(next.copy(), next.subject(), () -> letIn.complete(true), this::act)));
+                    changes.answer(next.copy(), next.subject(), () -> letIn.complete(true), _ -> act())));
             letIn.join();
             assertThat(Waiting.done(second, Duration.ofMillis(200))).isFalse();
             return act();
@@ -131,7 +131,7 @@ class ChangesTest {
 
     private String answer(Call call, Supplier<String> work) {
         try {
-            return Codec.unpack(changes.answer(call.copy(), call.subject(), () -> {}, work), String.class);
+            return Codec.unpack(changes.answer(call.copy(), call.subject(), () -> {}, _ -> work.get()), String.class);
         } catch (ClusterException e) {
             return e instanceof StaleVersionException ? "stale" : e.kind().name();
         }

@@ -30,7 +30,7 @@ class RestorePlanTest {
         Catalog catalog =
                 Catalogs.edited(Catalogs.crowd(1), edit -> edit.put(Shard.of(1, "a", false, "s0", List.of("s0"))));
         var source = new Restore.Source(new Backup.Capture(1, "s0", 1, true, itemBytes), 0);
-        var request = new Restore("id", Restores.FORMATS, Map.of(), List.of(source));
+        var request = new Restore("id", Restores.formatsAt(1), Map.of(), List.of(source));
         var backup = new BackupCatalog(Codec.write(new CatalogMachine.Entry(catalog, Map.of())), Map.of());
         new RestorePlan(request, backup, catalog, LiveServers.EVERYONE).place(new Edit(catalog), HEAP_BYTES);
     }
