@@ -41,6 +41,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [An admin call's answer commits with its effect](true-admin-answers.md): no refusal after acting, and no miscount after a failover.
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md): Quaymark, before and after.
 - [Unexpected exceptions have one owner](unexpected-exceptions.md): counted, shown in `status`, and fatal to tests.
+- [Halted parts](halted-parts.md): a bug stops only the connector that meets it.
 - [A Raft of our own](own-raft.md): why a library would not do.
 - [The log store](log-store.md): the files, and torn or full disks.
 - [Storage errors and damage](storage-errors.md): failed fsyncs and damaged files.

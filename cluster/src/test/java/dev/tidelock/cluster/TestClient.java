@@ -108,7 +108,7 @@ final class TestClient {
         return answer;
     }
 
-    private static final class Listener implements Caller {
+    static class Listener implements Caller {
         final CompletableFuture<Optional<String>> answer = new CompletableFuture<>();
         long step;
 

@@ -129,6 +129,9 @@ public interface Admin {
     /** Runs {@code saved} once no later leader can give a step id that this one has skipped. */
     void saveStepIds(Runnable saved);
 
+    /** Builds the stopped parts that are no longer {@linkplain ShardState#lead halted}, so that they can drain. */
+    void reviewHalts();
+
     Mover mover();
 
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */

@@ -1,6 +1,7 @@
 package dev.tidelock.engine;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader of a shard for one term. It has no thread, socket, disk, clock or random source. Its host, on one
@@ -70,6 +71,16 @@ public interface Engine {
      */
     default Runnable expectRequest(String connector) {
         return () -> {};
+    }
+
+    /** Runs a task that uses the sessions of a connector, so that {@link #culprit} can name it. */
+    default void runFor(String connector, Runnable task) {
+        task.run();
+    }
+
+    /** Once the engine has thrown: the part whose work that was, or null if it was the whole shard's. */
+    default @Nullable PartId culprit() {
+        return null;
     }
 
     Admin admin();

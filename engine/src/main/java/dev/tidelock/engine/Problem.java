@@ -14,5 +14,7 @@ public enum Problem {
     TOO_MANY,
     /** The client resumed on another connection. */
     SUPERSEDED,
-    FORGOTTEN
+    FORGOTTEN,
+    /** The part is {@linkplain ShardState#lead halted}. The same request may be sent again later. */
+    HALTED
 }

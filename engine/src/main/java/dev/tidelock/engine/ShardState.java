@@ -42,8 +42,15 @@ public interface ShardState {
     /**
      * Starts an engine on a private copy of this state, which must include every record of earlier terms. The engine
      * runs ahead of the log, and is dropped, with its sessions, when the term ends.
+     *
+     * @param halted the parts that must {@linkplain PartMemory sleep}, since they keep breaking engines
+     * @throws UnbuildablePartException unless that part is halted
      */
-    Engine lead(long term, long nowNanos, PartMemory partMemory);
+    Engine lead(long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted);
+
+    default Engine lead(long term, long nowNanos, PartMemory partMemory) {
+        return lead(term, nowNanos, partMemory, _ -> false);
+    }
 
     default Engine lead(long term, long nowNanos) {
         return lead(term, nowNanos, PartMemory.ENDLESS);

@@ -8,13 +8,14 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.replication.Appender;
 import io.netty.util.concurrent.Ticker;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,8 @@ public final class EngineHost implements Leadership {
 
     // These belong to the strand.
     private final Map<String, Long> fences;
+    private final Engine engine;
+    private final long beganNanos = nowNanos();
     private final Turns turns;
     private boolean finished;
 
@@ -115,7 +118,8 @@ public final class EngineHost implements Leadership {
             Tally tally) {
         this.shard = shard;
         this.term = term;
-        this.fences = new HashMap<>(fences);
+        this.fences = fences;
+        this.engine = engine;
         this.surroundings = surroundings;
         this.tally = tally;
         turns = new Turns(
@@ -191,7 +195,7 @@ public final class EngineHost implements Leadership {
         if (inbox.overflowing()) {
             tally.framesDropped.increment();
         } else if (!ended) {
-            inbox.addFrame(message.length, engine -> {
+            inbox.addFrame(message.length, _ -> {
                 int nextHop = turns.pass(message, offset);
                 if (nextHop >= 0) {
                     surroundings.pass(term, nextHop, message);
@@ -351,10 +355,15 @@ public final class EngineHost implements Leadership {
     }
 
     private void broke(Throwable cause) {
+        PartId culprit = engine.culprit();
         Bugs.report(
                 "Shard %d broke an invariant in term %d, so it drops what it had not saved and gives up the lead"
                         .formatted(shard, term),
                 cause);
+        if (culprit != null && !(cause instanceof OutOfMemoryError)) {
+            LOG.error("Shard {} was working for connector {}", shard, culprit.connector());
+            Halts.logFailure(this, Duration.ofNanos(nowNanos() - beganNanos), culprit, fences);
+        }
         end();
         tally.engineFailures.increment();
         surroundings.broke(this);

@@ -41,6 +41,14 @@ final class Inbox {
 
     /** It is {@code queued} if its source had a backlog when it came. */
     private record Task(long bytes, @Nullable Object sender, boolean queued, Consumer<Engine> work) {
+        void run(Engine engine) {
+            if (sender instanceof PortName port) {
+                engine.runFor(port.connector(), () -> work.accept(engine));
+            } else {
+                work.accept(engine);
+            }
+        }
+
         Task andThen(Runnable next) {
             return new Task(bytes, sender, queued, work.andThen(_ -> next.run()));
         }
@@ -150,7 +158,7 @@ final class Inbox {
                 notFrames++;
             }
             taken += task.bytes();
-            task.work().accept(engine);
+            task.run(engine);
         }
         bytes.addAndGet(-taken);
         backlogBytes.addAndGet(inOrder ? 0 : -taken);

@@ -49,7 +49,7 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
                             part.shard(),
                             TERM,
                             engine,
-                            Map.of(),
+                            new HashMap<>(),
                             ShardMachine::engineRecord,
                             new Vacuum(),
                             new Tally()));

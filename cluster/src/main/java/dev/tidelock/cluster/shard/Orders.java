@@ -246,6 +246,7 @@ public final class Orders {
         return Waiting.result(host.<T>ask((engine, done) -> {
             if (host.admits(target.connector(), target.stamp())) {
                 order.accept(engine.admin(), done);
+                engine.admin().reviewHalts();
             } else {
                 done.completeExceptionally(
                         Waiting.unavailable("a later order about " + target.connector() + " has been given"));

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.cluster.slow.Symptom;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
@@ -88,6 +89,7 @@ public final class Queries {
      *
      * @param fault why it turns all clients away, in words that follow "which"
      * @param slow the slow ones among itself and its peers, with the reasons
+     * @param halted null from release 0.4.0
      * @param congested the peers that it hears, but late
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
@@ -95,6 +97,7 @@ public final class Queries {
             List<CopyReport> copies,
             List<Fill> fills,
             List<FullPort> fullPorts,
+            @Nullable List<PartId> halted,
             @Nullable String fault,
             Map<String, Symptom> slow,
             Set<String> congested,
@@ -201,6 +204,10 @@ public final class Queries {
                             .flatMap(part -> Fill.of(part.deployment(), part.ends()))
                             .toList(),
                     parts.stream().flatMap(Queries::fullPorts).toList(),
+                    parts.stream()
+                            .filter(PartReport::halted)
+                            .map(part -> new PartId(part.connector(), part.deployment()))
+                            .toList(),
                     fault.get().orElse(null),
                     slowWatch.verdicts(),
                     slowWatch.congestedPeers(),

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KnownRevisions;
+import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
@@ -52,7 +53,7 @@ final class ShardMachine implements StateMachine {
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     interface Leading {
-        /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
+        /** Any thread may call {@code records}, which gives what to append for each turn, in their order. The engine reads {@code fences}, which its host must keep up. */
         void began(
                 long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
 
@@ -312,7 +313,7 @@ final class ShardMachine implements StateMachine {
     void warmUp() {
         Engine engine;
         synchronized (this) {
-            engine = state.lead(1, EngineHost.nowNanos());
+            engine = state.lead(1, EngineHost.nowNanos(), PartMemory.ENDLESS, part -> Halts.isHalted(part, fences));
         }
         engine.attach(new BriefHost());
         var _ = engine.turn(EngineHost.nowNanos());
@@ -332,9 +333,11 @@ final class ShardMachine implements StateMachine {
         ownTurns = turns;
         partMemory.close();
         partMemory = new PooledPartMemory();
-        Engine engine = current().lead(term, EngineHost.nowNanos(), partMemory);
+        Map<String, Long> termFences = new HashMap<>(fences);
+        Engine engine =
+                Halts.lead(termFences, halted -> current().lead(term, EngineHost.nowNanos(), partMemory, halted));
         vacantSinceNanos.ifPresent(engine::noteVacancy);
-        leading.began(term, restartTerm, engine, fences, turn -> {
+        leading.began(term, restartTerm, engine, termFences, turn -> {
             byte[] record = engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());

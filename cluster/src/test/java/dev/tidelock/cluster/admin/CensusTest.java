@@ -41,7 +41,7 @@ class CensusTest {
         var copy = new CopyReport(
                 SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false, false);
         var survey = new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -63,7 +63,17 @@ class CensusTest {
     void peersSpeakForASlowServerThatAnswersLate() {
         var why = new Symptom(Symptom.Cause.LINKS, 1200, 3);
         var survey = new Queries.Survey(
-                List.of(), List.of(), List.of(), null, Map.of("s1", why, "s2", why), Set.of(), "0.3.0", 1, null, null);
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null,
+                Map.of("s1", why, "s2", why),
+                Set.of(),
+                "0.3.0",
+                1,
+                null,
+                null);
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey, "s1", survey(false, OLD, 100)));
@@ -105,8 +115,8 @@ class CensusTest {
     }
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
-        var none =
-                new Queries.Survey(List.of(), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+        var none = new Queries.Survey(
+                List.of(), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -124,6 +134,6 @@ class CensusTest {
 
     private static Queries.Survey survey(CopyReport copy) {
         return new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
     }
 }

@@ -26,6 +26,10 @@ class InboxTest {
             expected.add(arguments[0]);
             return (Runnable) () -> expected.remove(arguments[0]);
         }
+        if (method.getName().equals("runFor")) {
+            ((Runnable) arguments[1]).run();
+            return null;
+        }
         return arguments[0].equals("lossy") && arguments[1].equals("out");
     });
     private final Inbox inbox = new Inbox();

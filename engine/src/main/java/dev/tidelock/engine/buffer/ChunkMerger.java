@@ -88,12 +88,11 @@ final class ChunkMerger {
             if (!isWorthwhile()) {
                 end();
             } else if (next == segments.size()) {
-                part.context.host.chunks().write(values, this::written, this::end);
+                part.context.disk().write(values, this::written, this::end);
             } else {
                 Segment segment = segments.get(next++);
                 part.context
-                        .host
-                        .chunks()
+                        .disk()
                         .read(
                                 segment.chunk(),
                                 all -> {

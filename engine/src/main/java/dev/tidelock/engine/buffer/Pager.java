@@ -100,7 +100,7 @@ final class Pager {
         evictedFrom = Math.max(items.endWithin(FREE_BYTES / 2), items.start() + leadItems);
         evictedTo = headBytes > items.tailHeapBytes() ? items.tailStart() : items.end();
         leadItems /= 2;
-        startWrites(part.context.host.chunks());
+        startWrites(part.context.disk());
         return writingBytes();
     }
 
@@ -120,7 +120,7 @@ final class Pager {
             retry.schedule();
         } else if (!retry.isQueued()) {
             sealWritten();
-            startWrites(part.context.host.chunks());
+            startWrites(part.context.disk());
         }
         readAhead.review();
     }

@@ -67,7 +67,7 @@ final class ReadAhead extends Occupant.Paged {
     }
 
     void review() {
-        ChunkIo io = part.context.host.chunks();
+        ChunkIo io = part.context.disk();
         if (items.start() > seenStart) {
             long takenBytes = Math.min(items.start() - seenStart, Integer.MAX_VALUE) * items.meanHeapBytes();
             windowBytes = Math.min(growth * io.headBytes(), windowBytes + 2 * takenBytes);
@@ -106,7 +106,7 @@ final class ReadAhead extends Occupant.Paged {
     protected void reviewed() {}
 
     private void trim() {
-        long kept = Math.max(items.endWithin(windowBytes(part.context.host.chunks())), end.handedOut());
+        long kept = Math.max(items.endWithin(windowBytes(part.context.disk())), end.handedOut());
         long loadedEnd = items.loadedEnd();
         boolean losesFirst = kept <= items.start() && loadedEnd > items.start();
         boolean needless = losesFirst && end.cannotLeave();
@@ -162,7 +162,7 @@ final class ReadAhead extends Occupant.Paged {
         retryMillis = 0;
         if (part.isAlive()) {
             part.context.count(Counter.CHUNKS_LOADED);
-            ChunkIo io = part.context.host.chunks();
+            ChunkIo io = part.context.disk();
             growth = Math.clamp(segment.chunkHeapBytes() / io.chunkBytes(), 1, io.chunkGrowth());
             boolean awaited = end.awaitsDisk();
             if (items.loadedEnd() == items.start()) {

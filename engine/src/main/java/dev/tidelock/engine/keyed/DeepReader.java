@@ -50,8 +50,7 @@ final class DeepReader {
         if (!reading) {
             reading = true;
             part.context
-                    .host
-                    .chunks()
+                    .disk()
                     .read(
                             segment.chunk(),
                             loaded -> keep(place, loaded),

@@ -263,6 +263,6 @@ final class RowPager extends Occupant.Paged {
     }
 
     private ChunkIo io() {
-        return table.part.context.host.chunks();
+        return table.part.context.disk();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.part;
 
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.Pool;
 import dev.tidelock.engine.part.Budget.Kind;
 import dev.tidelock.engine.store.PartStore;
@@ -20,8 +21,23 @@ public final class Account {
 
     private record Reservation(long bytes, Runnable granted) {}
 
+    private record OwnedHolder(Account account, Pool.Evictable holder) implements Pool.Evictable {
+        @Override
+        public long stalledSinceNanos(long nowNanos) {
+            return holder.stalledSinceNanos(nowNanos);
+        }
+
+        @Override
+        public long evict() {
+            long[] freedBytes = new long[1];
+            account.run(() -> freedBytes[0] = holder.evict());
+            return freedBytes[0];
+        }
+    }
+
     private final Budget budget;
     private final PartStore store;
+    private final PartId id;
     private final Map<Kind, Use> uses = new EnumMap<>(Kind.class);
     private final Use requests;
     private long tombstones;
@@ -31,6 +47,7 @@ public final class Account {
     Account(Budget budget, PartStore store) {
         this.budget = budget;
         this.store = store;
+        this.id = PartId.of(store.part());
         this.requests = of(Kind.REQUESTS);
         budget.accounts.add(this);
     }
@@ -96,7 +113,12 @@ public final class Account {
     }
 
     void reviewIfClosed() {
-        uses.values().forEach(Use::reviewIfClosed);
+        run(() -> uses.values().forEach(Use::reviewIfClosed));
+    }
+
+    /** For what the budget has this part do. */
+    void run(Runnable work) {
+        budget.context.owner.runFor(id, work);
     }
 
     /** The part's use of one pool. */
@@ -177,14 +199,18 @@ public final class Account {
                 return false;
             }
             add(reservations.remove().bytes());
-            first.granted().run();
+            run(first.granted());
             return true;
+        }
+
+        void relieve(Occupant occupant) {
+            run(occupant::relieve);
         }
 
         void join(Occupant occupant) {
             occupants.add(occupant);
             if (open && occupant instanceof Pool.Evictable evictable) {
-                pool.watch(evictable);
+                pool.watch(new OwnedHolder(Account.this, evictable));
             }
         }
 
@@ -192,7 +218,7 @@ public final class Account {
             occupants.remove(occupant);
             setHeldBack(occupant, false);
             if (occupant instanceof Pool.Evictable evictable) {
-                pool.unwatch(evictable);
+                pool.unwatch(new OwnedHolder(Account.this, evictable));
             }
         }
 

@@ -111,11 +111,16 @@ public final class Budget {
         for (Kind kind : Kind.values()) {
             pools.put(kind, new Pool(() -> limitBytes(kind)));
         }
-        closeAccounts = new Chore(context.sweeping::add, () -> accounts.forEach(Account::reviewIfClosed));
-        grant = new Chore(context.sweeping::add, this::grant);
-        Chore afterFiring = new Chore(context.sweeping::add, this::relieve);
+        closeAccounts = sweep(() -> accounts.forEach(Account::reviewIfClosed));
+        grant = sweep(this::grant);
+        Chore afterFiring = sweep(this::relieve);
         relief = new Chore(context.timers.afterMillis(RELIEF_MILLIS), afterFiring::schedule);
         retry = new Chore(context.timers.afterMillis(RETRY_MILLIS), afterFiring::schedule);
+    }
+
+    /** It is the shard's work, whichever part asks for it. */
+    private Chore sweep(Runnable work) {
+        return new Chore(context.sweeping::add, () -> context.owner.runFor(null, work));
     }
 
     /** See {@link dev.tidelock.engine.Admin#limitMemory}. */
@@ -226,7 +231,7 @@ public final class Budget {
         grant();
         if (!heldBack.isEmpty()) {
             accounts.forEach(Account::reviewIfClosed);
-            List.copyOf(heldBack).forEach(Occupant::relieve);
+            List.copyOf(heldBack).forEach(occupant -> occupant.use.relieve(occupant));
             retry.schedule();
         }
     }

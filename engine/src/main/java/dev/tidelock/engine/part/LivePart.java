@@ -2,6 +2,7 @@ package dev.tidelock.engine.part;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.proto.Messages;
@@ -28,6 +29,7 @@ public final class LivePart {
     private static final int SEARCHES_ASIDE = 8;
 
     public final Context context;
+    public final PartId id;
     public final PartStore store;
     public final PartLocations partLocations;
     public final LogicalClock clock;
@@ -65,7 +67,8 @@ public final class LivePart {
 
     public LivePart(Context context, Budget budget, PartStore store) {
         this.context = context;
-        this.firing = context.firing.new Queue();
+        this.id = PartId.of(store.part());
+        this.firing = context.firing.new Queue(id);
         this.budget = budget;
         this.searchesAside = new FairSemaphore(SEARCHES_ASIDE, context.searchesAside);
         this.store = store;

@@ -40,7 +40,7 @@ public record Sealing(LivePart part, BooleanSupplier allowed) {
 
     /** Tries to seal the oldest loose outcomes. That comes to nothing if the write fails, or the client says done meanwhile. */
     void sealOldest(Ledger ledger, Runnable tried) {
-        ChunkIo io = part.context.host.chunks();
+        ChunkIo io = part.context.disk();
         List<Effect> outcomes = ledger.oldestLoose(io.chunkBytes());
         long firstSeq = ledger.firstLooseSeq();
         io.write(

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.tidelock.engine.PartMemory;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
+import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.CellEnd;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
@@ -45,7 +47,10 @@ final class AssembledPart {
     /** See {@link PartMemory}. */
     final boolean asleep;
 
-    /** What it takes of the heap at least, if it had ended when it was built. It has no regions then. */
+    /** It sleeps because of a bug. */
+    final boolean halted;
+
+    /** What it takes of the heap at least, if it had ended or was halted when it was built. It has no regions then. */
     long endedBytes;
 
     final boolean ended;
@@ -59,13 +64,14 @@ final class AssembledPart {
     private final Set<Integer> gone = new HashSet<>(0);
     private @Nullable Sampler sampler;
 
-    AssembledPart(LivePart live, PartMemory partMemory) {
+    AssembledPart(LivePart live, PartMemory partMemory, boolean halted) {
         this.live = live;
         this.store = live.store;
         this.partMemory = partMemory;
         this.ended = store.stage() == Stage.DISCARDED;
-        this.endedBytes = ended ? Weight.ofEnded(store) : 0;
-        this.asleep = !ended && !partMemory.admit(store.part());
+        this.halted = halted && !ended;
+        this.endedBytes = ended ? Weight.ofEnded(store) : halted ? weight() - store.sharedBytes() : 0;
+        this.asleep = !ended && (halted || !partMemory.admit(store.part()));
         if (!asleep && !ended) {
             addRegions();
         }
@@ -108,6 +114,15 @@ final class AssembledPart {
     @Nullable
     PortEnd port(String name) {
         return ports.get(name);
+    }
+
+    long weight() {
+        return Stocks.count(store).stream().mapToLong(Stock::bytes).sum();
+    }
+
+    /** Runs work that is this part's. */
+    void run(Runnable work) {
+        live.context.owner.runFor(live.id, work);
     }
 
     boolean isOutOfStep() {

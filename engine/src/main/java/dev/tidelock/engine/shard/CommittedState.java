@@ -8,6 +8,7 @@ import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KeptTakes;
 import dev.tidelock.engine.KnownRevisions;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
@@ -175,7 +176,7 @@ public final class CommittedState implements ShardState {
     }
 
     @Override
-    public Engine lead(long term, long nowNanos, PartMemory partMemory) {
-        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, partMemory);
+    public Engine lead(long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
+        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, partMemory, halted);
     }
 }

@@ -33,6 +33,7 @@ final class Inspection {
         return new PartReport(
                 part.store.part().connector(),
                 part.live.deployment(),
+                part.halted,
                 !part.live.isRunning(),
                 part.isDrained(),
                 part.isOutOfStep(),

@@ -6,6 +6,7 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
@@ -17,10 +18,11 @@ import dev.tidelock.engine.store.Store;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The engine: it takes a turn through the stages that {@link Context} lists. */
 final class Leader implements Engine {
@@ -30,8 +32,8 @@ final class Leader implements Engine {
     private final Parts parts;
     private final Context context;
 
-    Leader(Store store, long term, long nowNanos, PartMemory partMemory) {
-        parts = new Parts(store, term, nowNanos, partMemory);
+    Leader(Store store, long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
+        parts = new Parts(store, term, nowNanos, partMemory, halted);
         context = parts.context;
     }
 
@@ -45,7 +47,10 @@ final class Leader implements Engine {
             return parked;
         }
         PortSession session = new PortSession(context, caller);
-        if (end == null && parts.isAsleep(connector)) {
+        AssembledPart part = parts.open(connector);
+        if (part != null && part.halted) {
+            session.fail(Problem.HALTED, part.live.id.whyHalted());
+        } else if (end == null && parts.isAsleep(connector)) {
             session.fail(
                     Problem.TOO_MANY,
                     connector + " does not fit the heap of shard " + context.shard()
@@ -136,6 +141,17 @@ final class Leader implements Engine {
     }
 
     @Override
+    public void runFor(String connector, Runnable task) {
+        AssembledPart part = parts.open(connector);
+        context.owner.runFor(part == null ? null : part.live.id, task);
+    }
+
+    @Override
+    public @Nullable PartId culprit() {
+        return context.owner.get();
+    }
+
+    @Override
     public Admin admin() {
         return parts;
     }
@@ -144,7 +160,7 @@ final class Leader implements Engine {
         listen(nowNanos);
         context.timers.runDue(nowNanos);
         context.firing.run();
-        drain(context.sweeping);
+        context.sweeping.drain();
     }
 
     private void listen(long nowNanos) {
@@ -155,17 +171,11 @@ final class Leader implements Engine {
     }
 
     private List<Turn.Frame> speak(long nowNanos) {
-        drain(context.reporting);
-        drain(context.closing);
+        context.reporting.drain();
+        context.closing.drain();
         context.timers.start(nowNanos);
         List<Turn.Frame> frames = new ArrayList<>();
         context.links.flush(nowNanos, (shard, bytes) -> frames.add(new Turn.Frame(shard, bytes)));
         return frames;
-    }
-
-    private static void drain(Deque<Runnable> queue) {
-        while (!queue.isEmpty()) {
-            queue.remove().run();
-        }
     }
 }

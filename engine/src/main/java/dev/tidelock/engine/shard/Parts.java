@@ -13,6 +13,7 @@ import dev.tidelock.engine.Explanation;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Portion;
@@ -21,6 +22,7 @@ import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.Tracers;
+import dev.tidelock.engine.UnbuildablePartException;
 import dev.tidelock.engine.deploy.Arrivals;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.engine.deploy.Stocks;
@@ -49,6 +51,7 @@ import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,7 +60,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,13 +78,15 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     final HeldMessages held = new HeldMessages();
     private final Budget budget;
     private final PartMemory partMemory;
+    private final Predicate<PartId> halted;
     private final Arrivals arrivals;
     private final Moves moves;
     private final ParkedSessions parked;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
 
-    Parts(Store store, long term, long nowNanos, PartMemory partMemory) {
+    Parts(Store store, long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
+        this.halted = halted;
         this.partMemory = partMemory;
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
@@ -93,18 +100,33 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             if (part.stage().isIncomplete()) {
                 arrivals.recover(part);
             } else {
-                add(part);
+                recover(part);
             }
         }
         keepLinks();
     }
 
+    private void recover(PartStore store) {
+        try {
+            add(store);
+        } catch (RuntimeException | StackOverflowError e) {
+            throw new UnbuildablePartException(PartId.of(store.part()), e);
+        }
+    }
+
     @Nullable
     PortEnd port(String connector, String port) {
+        AssembledPart part = open(connector);
+        return part == null ? null : part.port(port);
+    }
+
+    /** The connector's part whose ports take requests. */
+    @Nullable
+    AssembledPart open(String connector) {
         // The latest first: a shard that was put back from a backup may still run an earlier one.
         for (AssembledPart part : byConnector.getOrDefault(connector, List.of()).reversed()) {
             if (part.live.isOpen()) {
-                return part.port(port);
+                return part;
             }
         }
         return null;
@@ -126,7 +148,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void linkUp(int peer) {
         held.dropFrom(peer);
-        alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::greet));
+        forEach(alive(), part -> part.live.partLocations.neighboursAt(peer).forEach(part::greet));
         moves.linkChanged(peer);
     }
 
@@ -140,7 +162,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void linkStaysDown(int peer) {
-        alive().forEach(part -> part.live.partLocations.neighboursAt(peer).forEach(part::lose));
+        forEach(alive(), part -> part.live.partLocations.neighboursAt(peer).forEach(part::lose));
     }
 
     @Override
@@ -161,14 +183,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         if (message.hasTransfer() || message.hasReceipt()) {
             moves.receive(peer, message);
         } else if (part != null && part.live.isAlive()) {
-            part.receive(peer, message);
+            part.run(() -> part.receive(peer, message));
         }
     }
 
     @Override
     public void noteStopped(int shard) {
         if (!context.links.isUp(shard)) {
-            alive().forEach(part -> part.noteStopped(shard));
+            forEach(alive(), part -> part.noteStopped(shard));
         }
     }
 
@@ -215,6 +237,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void reviewHalts() {
+        for (AssembledPart part : alive()) {
+            if (part.halted && !part.live.isRunning() && !halted.test(part.live.id)) {
+                letGo(part);
+                start(part.store);
+            }
+        }
+    }
+
+    @Override
     public Mover mover() {
         return moves;
     }
@@ -229,7 +261,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void start(PartStore store) {
         AssembledPart part = add(store);
         keepLinks();
-        part.live.partLocations.neighbours().forEach(part::greet);
+        part.run(() -> part.live.partLocations.neighbours().forEach(part::greet));
         parked.release(part.live.deployment());
     }
 
@@ -259,7 +291,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void keepLinks() {
         Set<Integer> peers = new TreeSet<>();
         moves.peers().forEach(peers::add);
-        alive().forEach(part -> part.live.partLocations.peers().forEach(peers::add));
+        forEach(alive(), part -> part.live.partLocations.peers().forEach(peers::add));
         peers.remove(context.shard());
         context.links.keep(peers, context.nowNanos);
     }
@@ -330,9 +362,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public Space space(long deployment) {
         AssembledPart part = parts.get(deployment);
-        return part == null || part.live.isAlive()
+        return part == null || (part.live.isAlive() && !part.halted)
                 ? budget.space(part == null ? 0 : part.live.account.storedBytes())
-                : budget.space(weight(part) - part.store.sharedBytes());
+                : budget.space(part.weight() - part.store.sharedBytes());
     }
 
     @Override
@@ -377,7 +409,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void retire(long deployment, Runnable saved) {
         change(deployment, saved, part -> {
             Part definition = part.store.part();
-            long bytes = weight(part);
+            long bytes = part.weight();
             Stocks.withdraw(part.store, part.live::write);
             if (definition.fragments().isEmpty() || bytes > LIGHT_BYTES) {
                 part.enter(Stage.DISCARDED);
@@ -413,12 +445,18 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public List<PartReport> sample() {
-        return parts.values().stream().map(part -> part.sample.of(part)).toList();
+        return reports(part -> part.sample.of(part));
     }
 
     @Override
     public List<PartReport> report() {
-        return parts.values().stream().map(Inspection::report).toList();
+        return reports(Inspection::report);
+    }
+
+    private List<PartReport> reports(Function<AssembledPart, PartReport> report) {
+        List<PartReport> reports = new ArrayList<>();
+        forEach(parts.values(), part -> reports.add(report.apply(part)));
+        return reports;
     }
 
     @Override
@@ -474,9 +512,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         AssembledPart part = parts.get(deployment);
         if (part == null || part.asleep || !part.live.isRunning()) {
-            String cause = part != null && part.asleep
-                    ? "the connector does not fit its server's heap"
-                    : "the connector is being changed";
+            String cause = part == null || !part.asleep
+                    ? "the connector is being changed"
+                    : part.halted ? part.live.id.whyHalted() : "the connector does not fit its server's heap";
             answer.accept(new Explanation(
                     -1, List.of(new Explanation.Cause(Explanation.Kind.STRUCTURE, context.shard(), cause))));
         } else {
@@ -501,7 +539,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         long stepBytesBefore = budget.stepBytes();
         budget.limit(bytes, stepBytes);
         if (budget.stepBytes() > stepBytesBefore) {
-            alive().forEach(AssembledPart::searchAgain);
+            forEach(alive(), AssembledPart::searchAgain);
         }
     }
 
@@ -514,7 +552,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
-        alive().forEach(part -> part.live.backlog.limit(bufferDiskBytes, others.get(part.live.deployment())));
+        forEach(alive(), part -> part.live.backlog.limit(bufferDiskBytes, others.get(part.live.deployment())));
     }
 
     @Override
@@ -525,14 +563,14 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private void change(long deployment, Runnable saved, Consumer<AssembledPart> change) {
         AssembledPart part = parts.get(deployment);
         if (part != null) {
-            change.accept(part);
+            part.run(() -> change.accept(part));
             keepLinks();
         }
         context.afterCommit(saved);
     }
 
-    private static long weight(AssembledPart part) {
-        return Stocks.count(part.store).stream().mapToLong(Stock::bytes).sum();
+    private static void forEach(Collection<AssembledPart> some, Consumer<AssembledPart> work) {
+        some.forEach(part -> part.run(() -> work.accept(part)));
     }
 
     private void remove(AssembledPart part) {
@@ -552,7 +590,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     private AssembledPart add(PartStore store) {
-        AssembledPart part = new AssembledPart(new LivePart(context, budget, store), partMemory);
+        PartId id = PartId.of(store.part());
+        context.owner.runFor(id, () -> build(store, halted.test(id)));
+        return requireNonNull(parts.get(id.deployment()));
+    }
+
+    private void build(PartStore store, boolean isHalted) {
+        AssembledPart part = new AssembledPart(new LivePart(context, budget, store), partMemory, isHalted);
         budget.countEnded(part.endedBytes);
         parts.put(part.live.deployment(), part);
         byConnector
@@ -566,7 +610,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 budget.countEnded(part.endedBytes - before);
             });
         }
-        return part;
     }
 
     private List<AssembledPart> alive() {

@@ -207,8 +207,7 @@ final class Sampler {
         long origin = segment.origin();
         var read = new AwaitedItems();
         part.context
-                .host
-                .chunks()
+                .disk()
                 .read(
                         segment.chunk(),
                         all -> read.complete(Sample.trim(

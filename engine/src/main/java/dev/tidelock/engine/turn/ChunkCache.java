@@ -46,7 +46,9 @@ public final class ChunkCache {
     }
 
     /** For a chunk that {@link #get} lacks. It has it while {@code loaded} runs, which is never within this call. */
-    public void load(Chunk chunk, Runnable loaded, Runnable failed) {
+    public void load(Chunk chunk, Runnable whenLoaded, Runnable whenFailed) {
+        Runnable loaded = context.owner.bind(whenLoaded);
+        Runnable failed = context.owner.bind(whenFailed);
         enqueue(() -> {
             if (leastRecentFirst.containsKey(chunk)) {
                 loaded.run();
@@ -66,7 +68,9 @@ public final class ChunkCache {
     }
 
     /** For items of more chunks than are kept. It reads each chunk once, and keeps nothing. */
-    public void pick(List<ChunkIo.Place> places, Consumer<Map<ChunkIo.Place, Value>> picked, Runnable failed) {
+    public void pick(List<ChunkIo.Place> places, Consumer<Map<ChunkIo.Place, Value>> whenPicked, Runnable whenFailed) {
+        var picked = context.owner.bindAnswer(whenPicked);
+        Runnable failed = context.owner.bind(whenFailed);
         List<ChunkIo.Place> byChunk =
                 Multimaps.index(places, ChunkIo.Place::chunk).values().asList();
         enqueue(() -> {

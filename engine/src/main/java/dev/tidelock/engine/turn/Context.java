@@ -1,12 +1,11 @@
 package dev.tidelock.engine.turn;
 
+import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.store.Store;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +21,8 @@ public final class Context {
 
     public final Journal journal;
     public final Links links;
-    public final Timers timers = new Timers();
+    public final Owner owner = new Owner();
+    public final Timers timers = new Timers(owner);
 
     public final Firing firing;
     public final ChunkCache chunks = new ChunkCache(this);
@@ -34,16 +34,16 @@ public final class Context {
     public final FairSemaphore.Pool searchesAside = new FairSemaphore.Pool(16);
 
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
-    public final Deque<Runnable> sweeping = new ArrayDeque<>();
+    public final WorkQueue sweeping = new WorkQueue(owner);
 
     /** Prepares, standings and offers, which sum up the turn. */
-    public final Deque<Runnable> reporting = new ArrayDeque<>();
+    public final WorkQueue reporting = new WorkQueue(owner);
 
     /**
      * Notices, and answers that are durable already. They follow the offers, so that a coordinator which hears that its
      * round is over has also heard what the round left behind.
      */
-    public final Deque<Runnable> closing = new ArrayDeque<>();
+    public final WorkQueue closing = new WorkQueue(owner);
 
     private final Map<Counter, long[]> counts = new EnumMap<>(Counter.class);
 
@@ -83,7 +83,7 @@ public final class Context {
         this.term = term;
         this.journal = new Journal(store, this::openRecord);
         this.links = new Links(store.shard(), term, listener, peer -> host.suspects(peer));
-        this.firing = new Firing(() -> host, journal);
+        this.firing = new Firing(() -> host, journal, owner);
 
         this.nowNanos = nowNanos;
         this.electedNanos = nowNanos;
@@ -92,6 +92,11 @@ public final class Context {
 
     public int shard() {
         return shard;
+    }
+
+    /** For reading and writing chunks. */
+    public ChunkIo disk() {
+        return new OwnedChunkIo(host.chunks(), owner);
     }
 
     public long term() {
@@ -153,7 +158,7 @@ public final class Context {
 
     /** What is not urgent waits a little for a record that is cut anyway, since each costs three fsyncs. */
     public void afterCommit(boolean urgent, Runnable work) {
-        afterCommit.add(work);
+        afterCommit.add(owner.bind(work));
         recordIsUrgent |= urgent;
     }
 

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.turn;
 
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.PartId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -19,6 +20,11 @@ public final class Firing {
     /** One part's regions that may be able to fire. */
     public final class Queue implements Consumer<Runnable> {
         private final Deque<Runnable> regions = new ArrayDeque<>(1);
+        private final PartId id;
+
+        public Queue(PartId id) {
+            this.id = id;
+        }
 
         @Override
         public void accept(Runnable region) {
@@ -46,6 +52,7 @@ public final class Firing {
 
     private final Supplier<Host> host;
     private final Journal journal;
+    private final Owner owner;
     private final Deque<Queue> quiet = new ArrayDeque<>();
     private final Deque<Queue> busy = new ArrayDeque<>();
     private @Nullable Queue running;
@@ -53,7 +60,8 @@ public final class Firing {
     private long sliceEndNanos;
     private boolean behind;
 
-    Firing(Supplier<Host> host, Journal journal) {
+    Firing(Supplier<Host> host, Journal journal, Owner owner) {
+        this.owner = owner;
         this.host = host;
         this.journal = journal;
     }
@@ -95,7 +103,7 @@ public final class Firing {
         sliceEndNanos = latestNanos + host.get().turnNanos() / SLICES_IN_A_TURN;
         boolean over;
         do {
-            part.regions.remove().run();
+            owner.runFor(part.id, part.regions.remove());
             over = isSliceOver();
         } while (!over && !part.regions.isEmpty());
         running = null;

@@ -32,6 +32,6 @@ public final class Quota {
         taken = 0;
         List<Runnable> due = List.copyOf(waiting);
         waiting.clear();
-        due.forEach(Runnable::run);
+        context.owner.runFor(null, () -> due.forEach(Runnable::run));
     }
 }

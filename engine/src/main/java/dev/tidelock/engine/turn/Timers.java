@@ -1,5 +1,6 @@
 package dev.tidelock.engine.turn;
 
+import dev.tidelock.engine.PartId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ public final class Timers {
 
     public final class Timer {
         private final long order = ++made;
+        private final @Nullable PartId part = owner.get();
 
         /** The delay, and once started the time. */
         private long nanos;
@@ -53,10 +55,15 @@ public final class Timers {
     private final List<Timer> unstartedGraces = new ArrayList<>();
     private final Queue<Timer> graces = new ArrayDeque<>();
 
+    private final Owner owner;
     private long made;
 
     /** Timers that are cancelled and still queued. Taking them out one by one would need a search for each. */
     private int cancelled;
+
+    Timers(Owner owner) {
+        this.owner = owner;
+    }
 
     public Timer after(long delayNanos, Runnable work) {
         Timer timer = new Timer(delayNanos, work);
@@ -108,7 +115,7 @@ public final class Timers {
             if (work == null) {
                 cancelled--;
             } else {
-                work.run();
+                owner.runFor(timer.part, work);
             }
         }
     }

@@ -37,7 +37,7 @@ class RoundLoadTest {
         parts.getFirst().account.close();
         context.timers.start(0);
         context.timers.runDue(Duration.ofMillis(10).toNanos());
-        List.copyOf(context.sweeping).forEach(Runnable::run);
+        context.sweeping.drain();
 
         assertThat(woken).containsAll(parts.subList(held.indexOf(0), parts.size()));
     }

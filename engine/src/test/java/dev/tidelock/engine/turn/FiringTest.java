@@ -3,6 +3,7 @@ package dev.tidelock.engine.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Host;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.store.Store;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -10,18 +11,20 @@ import org.junit.jupiter.api.Test;
 class FiringTest implements Host {
     private static final long STEP_NANOS = 100_000;
 
-    private final Firing firing = new Firing(() -> this, new Journal(new Store(1), () -> 0));
+    private static final PartId PART = new PartId("any", 1);
+
+    private final Firing firing = new Firing(() -> this, new Journal(new Store(1), () -> 0), new Owner());
     private long nanos;
 
     @Test
     void aQuietPartRunsInTheNextTurnAndNoTurnOverruns() {
         for (int part = 0; part < 100; part++) {
-            spin(firing.new Queue(), () -> {});
+            spin(firing.new Queue(PART), () -> {});
         }
         runTurns(100);
         int[] served = new int[1];
 
-        firing.new Queue().accept(() -> served[0]++);
+        firing.new Queue(PART).accept(() -> served[0]++);
         long before = nanos;
         firing.run();
 
@@ -33,11 +36,11 @@ class FiringTest implements Host {
     @Test
     void aPartWithManyRegionsGetsNoMoreTimeThanOneWithOne() {
         int[] steps = new int[2];
-        Firing.Queue wide = firing.new Queue();
+        Firing.Queue wide = firing.new Queue(PART);
         for (int region = 0; region < 1000; region++) {
             spin(wide, () -> steps[0]++);
         }
-        spin(firing.new Queue(), () -> steps[1]++);
+        spin(firing.new Queue(PART), () -> steps[1]++);
 
         runTurns(100);
 

@@ -2,6 +2,7 @@ package dev.tidelock.server.ports;
 
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Opened;
+import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.engine.Caller;
@@ -172,6 +173,10 @@ final class Answers implements Caller {
                 .setError(failure(problem).error(message).toBuilder()
                         .setGeneration(generationToFollow)
                         .setNextSeq(nextSeqAtErasure));
+        if (problem == Problem.HALTED) {
+            // No code of an error says that a request's outcome is open.
+            urgentResponse(0).setRedirect(Redirect.getDefaultInstance());
+        }
         failed = true;
     }
 
@@ -261,6 +266,7 @@ final class Answers implements Caller {
             case TOO_MANY -> Failure.TOO_MANY;
             case SUPERSEDED -> Failure.SUPERSEDED;
             case FORGOTTEN -> Failure.FORGOTTEN;
+            case HALTED -> Failure.UNAVAILABLE;
         };
     }
 }

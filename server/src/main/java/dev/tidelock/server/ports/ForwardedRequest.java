@@ -161,7 +161,11 @@ final class ForwardedRequest {
         Response response = delivery == null ? null : delivery.response();
         boolean notHere = delivery != null && delivery.isWhole() && Exchange.NOT_HERE.equals(response);
         Error rejection = response == null ? null : leaderRequest.rejectionIn(response);
-        if (delivery == null || response == null || response.hasRedirect() || notHere) {
+        if (response != null && response.hasRedirect() && response.hasError()) {
+            // The part is halted, which no retry here would outlast.
+            result.completeExceptionally(
+                    Failure.UNAVAILABLE.because(response.getError().getMessage()));
+        } else if (delivery == null || response == null || response.hasRedirect() || notHere) {
             if (!notHere) {
                 noteUnanswered();
             }

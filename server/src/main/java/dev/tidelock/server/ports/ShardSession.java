@@ -263,6 +263,8 @@ public final class ShardSession {
         if (response.getError().getCode() == Error.Code.NO_SUCH_PORT) {
             listener.accept(whole.withRest(response.toBuilder().clearError()));
             explainMissingPort();
+        } else if (stream && response.hasRedirect()) {
+            listener.accept(whole.withRest(response.toBuilder().clearError()));
         } else if (stream && response.getError().getGeneration() != Opening.ANY_GENERATION) {
             listener.accept(whole.withRest(response.toBuilder().setError(Handshake.explain(response.getError()))));
         } else {

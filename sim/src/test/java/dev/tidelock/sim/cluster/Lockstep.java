@@ -20,6 +20,7 @@ import dev.tidelock.model.Settings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,8 @@ final class Lockstep {
 
     /** For the terms to come. */
     PartMemory partMemory = PartMemory.ENDLESS;
+
+    final Set<Integer> haltedShards = new HashSet<>();
 
     final ChunkFiles chunks = new ChunkFiles();
 
@@ -108,7 +111,7 @@ final class Lockstep {
         private Host(int shard) {
             this.shard = shard;
             this.log = requireNonNull(logs.get(shard));
-            this.engine = log.lead(++terms, nowNanos(), partMemory);
+            this.engine = log.lead(++terms, nowNanos(), partMemory, _ -> haltedShards.contains(shard));
             engine.attach(machine);
         }
 
