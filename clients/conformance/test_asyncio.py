@@ -35,6 +35,24 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
             items = [outcome.item.parse() for outcome in taken if isinstance(outcome, tidelock.Completed)]
             self.assertEqual(items, ["for the cancelled take", "fills the window", "end"])
 
+    async def test_no_gathered_put_takes_the_number_of_one_that_is_too_large(self) -> None:
+        async with self.connection as connection:
+            writer = await connection.writer(self.cluster.new_queue()[0], "import")
+            told = await asyncio.gather(*map(writer.put, ["a", "x" * (3 << 20), "c"]), return_exceptions=True)
+            self.assertEqual([isinstance(each, tidelock.Completed) for each in told], [True, False, False])
+
+    async def test_no_put_passes_a_cancelled_one_while_its_own_cancellation_may_be_coming(self) -> None:
+        async with self.connection as connection:
+            writer = await connection.writer(self.cluster.new_meeting()[0], "import", window=1)
+            await writer.submit("fills the window", timeout=0.5)
+            puts = [asyncio.create_task(writer.put(number)) for number in (2, 3)]
+            await asyncio.sleep(0)
+            for put in puts:
+                put.cancel()
+                time.sleep(1)
+            await asyncio.gather(*puts, return_exceptions=True)
+            self.assertEqual(writer.next_seq, 2)
+
     async def test_later_items_move_up_when_a_take_is_cancelled_that_has_its_item(self) -> None:
         source, sink = self.cluster.new_queue()
         async with self.connection as connection:

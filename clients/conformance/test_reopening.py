@@ -1,4 +1,4 @@
-"""A reader gets past the refusals that its name has kept in a few round trips."""
+"""What a new session or stream takes over from an earlier one."""
 
 from collections.abc import Iterator
 
@@ -31,6 +31,24 @@ class StandIn:
 
 
 class Reopening(Case):
+    @for_each_client
+    def test_a_stream_that_follows_a_leave_keeps_no_put_waiting(self, driver: Driver) -> None:
+        keeps: list[bool] = []
+
+        def serve(requests: Iterator[wire.Request], _: grpc.ServicerContext) -> Iterator[wire.Response]:
+            for request in requests:
+                if request.leave:
+                    return
+                keeps.extend([request.open.reconnects] if request.HasField("open") else [])
+                yield wire.Response(opened=wire.Opened(next_seq=1, is_put_port=True) if request.open.port else None)
+
+        self.connect_to_stand_in(driver, serve)
+        writer = driver.writer("a/in", client="crane")
+        writer.call("submit", values=[as_json("waits")])
+        writer.call("close")
+        driver.call("outcomes")
+        self.assertEqual((keeps[0], keeps[-1]), (True, False))
+
     @for_each_client
     def test_kept_refusals_are_read_in_bulk_and_no_new_take_with_them(self, driver: Driver) -> None:
         server = StandIn()

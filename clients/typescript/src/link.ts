@@ -144,6 +144,11 @@ export class Link {
     this.#trouble = new Trouble(open.port ?? "");
   }
 
+  /** The end of any later stream withdraws its requests. */
+  leave(): void {
+    this.#open = { ...this.#open, reconnects: false };
+  }
+
   isWritable(): boolean {
     return this.#current !== undefined && this.#current.writes < MAX_WRITES;
   }

@@ -325,6 +325,7 @@ export class Session implements Listener {
     }
     if (!this.#leaveSent && this.#isLeaving()) {
       this.#leaveSent = true;
+      this.#link.leave();
       return { leave: true, ping: true };
     }
     const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;

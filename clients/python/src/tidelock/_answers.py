@@ -101,6 +101,12 @@ class Answers:
                     operation.word = error if undone else doubt
                 self._report(operation, operation.word)
 
+    def note_gap(self, seq: int, cause: TidelockError) -> TidelockError:
+        """Returns the error of every operation after `seq`."""
+        self._gap_seq = seq
+        self.gap_error = TidelockError(cause.code, f"{_BEHIND} {seq} happened, because of it: {cause}")
+        return self.gap_error
+
     def _reject(self, operation: Operation, error: TidelockError, now: float) -> None:
         if error.code in (Code.GONE, Code.CONFLICT):
             self._end(operation, error)
@@ -112,12 +118,11 @@ class Answers:
             return
         # The seq is still free, and the cluster would hold every later operation until someone used it. So each that
         # was sent goes again as cancelled, and fails when the cluster says that it has let go of it.
-        why = f"{_BEHIND} {operation.seq} happened, because of it: {error}"
-        self.gap_error, self._gap_seq = TidelockError(error.code, why), operation.seq
+        gap_error = self.note_gap(operation.seq, error)
         for later in self._window.operations.values():
             if later.seq > operation.seq and later.word is None:
                 if later.first_sent_at is None:
-                    self._fail(later, self.gap_error)
+                    self._fail(later, gap_error)
                 else:
                     later.cancel(now)
                     self._window.send_again(later)

@@ -102,6 +102,10 @@ class Link:
         if self._current is not None:
             self._current.wake.set()
 
+    def leave(self) -> None:
+        """The end of any later stream withdraws its requests."""
+        self._opening.reconnects = False
+
     def trouble(self) -> str:
         """Why an answer may be missing."""
         stream = self._current

@@ -46,12 +46,12 @@ class Putters:
         self._window.add(Operation(value, call))
 
     def admit(self) -> None:
-        while self.backlog and self._window.room() > 0:
+        """A cancelled put holds its place until it is abandoned. By then, any that share its fate are cancelled too."""
+        while self.backlog and self._window.room() > 0 and not self.backlog[0][2].done():
             value, call, admission = self.backlog.popleft()
             try:
-                if not admission.done():
-                    self.add(value, call)
-                    self._news.append((admission, None, None))
+                self.add(value, call)
+                self._news.append((admission, None, None))
             except TidelockError as error:
                 self._news.append((admission, error, None))
 
@@ -73,7 +73,9 @@ class Putters:
     def abandon(self, put: Call) -> None:
         """Its caller has stopped waiting. It is dropped if it has no seq yet, and may otherwise be repeated."""
         put.abandoned = True
-        if put.seq == 0:
+        if self.backlog and self.backlog[0][1] is put:
+            self.backlog.popleft()
+        elif put.seq == 0:
             self.backlog = deque(entry for entry in self.backlog if entry[1] is not put)
         else:
             self._keep_for_repeat(put)

@@ -118,6 +118,14 @@ class Session:
             self.flush()
             return None
 
+    def reject(self, error: TidelockError) -> None:
+        """A put cannot be sent. A named writer's later runs go by the numbers, so no later put may take its own."""
+        with self.lock:
+            if self.is_open() and not self.options.forget_on_close:
+                self.putters.refuse_backlog(NEVER, self.answers.note_gap(self.window.next, error))
+                self._done.send_again()
+                self.flush()
+
     def leave_to_errand(self, value: Payload, call: Call) -> bool:
         """Returns False, and does nothing, unless the put is sure to fit even if every errand that is due adds one."""
         if len(value.data) > _ERRAND_BYTES:
@@ -299,6 +307,7 @@ class Session:
                 return wire.Request(forget=True)
             if not self._leave_sent and self._is_leaving():
                 self._leave_sent = True
+                self._link.leave()
                 return wire.Request(leave=True, ping=True)
             send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until
             if not (send_operations or self._check_in_due or self._cancel_wanted or self._done.is_unsent()):

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
-from tidelock._errors import TidelockError
+from tidelock._errors import Code, TidelockError
 from tidelock._lease import Job, Lease
 from tidelock._options import CONNECT_TIMEOUT_SECONDS, MAX_WINDOW, ClusterOptions, SessionOptions, Token
 from tidelock._ports import Connection, PortReader, PortSession, PortWriter, new_call
@@ -59,7 +59,7 @@ class Writer(PortWriter, _Awaiting):
         """Puts `bytes` as they are, a `Payload` as it is, and anything else as JSON."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
         call = new_call(outcome, timeout)
-        await self._admit(to_payload(value), call)
+        await self._admit(self._payload(value), call)
         try:
             return await outcome
         except BaseException as cause:
@@ -69,7 +69,7 @@ class Writer(PortWriter, _Awaiting):
     async def submit(self, value: object, timeout: float | None = None) -> asyncio.Future[Outcome]:
         """Starts a put, waiting only for room in the window. Cancelling the future does not stop the put."""
         outcome: asyncio.Future[Outcome] = asyncio.Future()
-        await self._admit(to_payload(value), new_call(outcome, timeout))
+        await self._admit(self._payload(value), new_call(outcome, timeout))
         return outcome
 
     async def repeat(self, seq: int, timeout: float | None = None) -> Outcome:
@@ -81,6 +81,17 @@ class Writer(PortWriter, _Awaiting):
     async def kept_outcomes(self) -> list[Completed | Refused]:
         """The outcomes kept for this client, in order of seq. Ask before the first put, whose done releases them."""
         return await NETWORK.call(self._kept_outcomes())
+
+    def _payload(self, value: object) -> Payload:
+        """Its error ends only one task, while those of later puts run on."""
+        try:
+            return to_payload(value)
+        except TidelockError as error:
+            self._session.reject(error)
+            raise
+        except Exception as error:
+            self._session.reject(TidelockError(Code.BAD_REQUEST, str(error)))
+            raise
 
     async def _admit(self, value: Payload, call: Call) -> None:
         try:

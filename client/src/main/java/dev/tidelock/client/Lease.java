@@ -26,9 +26,12 @@ final class Lease {
     /** The cluster refuses a longer delay. */
     private static final long MAX_RETRY_MILLIS = TimeUnit.DAYS.toMillis(3650);
 
-    // An item may have 1,000 levels. A job lies one level down, and so does a result's value.
-    private static final JsonFactory JOBS = parsers(Integer.MAX_VALUE);
-    private static final JsonFactory RESULTS = parsers(StreamReadConstraints.DEFAULT_MAX_DEPTH - 1);
+    // An item may have 1,000 levels. A job lies one level down, and so does a result's value. An expression can make a
+    // key of any length.
+    private static final JsonFactory JOBS = parsers(
+            StreamReadConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).maxNameLength(Integer.MAX_VALUE));
+    private static final JsonFactory RESULTS =
+            parsers(StreamReadConstraints.builder().maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH - 1));
 
     final Job job;
     private final long renewalNanos;
@@ -120,14 +123,12 @@ final class Lease {
         return new Payload(head.concat(json).concat(ByteString.copyFromUtf8("}")), false);
     }
 
-    private static JsonFactory parsers(int maxDepth) {
+    private static JsonFactory parsers(StreamReadConstraints.Builder limits) {
         return JsonFactory.builder()
                 .disable(JsonFactory.Feature.CHARSET_DETECTION)
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                 .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-                .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxNestingDepth(maxDepth)
-                        .build())
+                .streamReadConstraints(limits.build())
                 .build();
     }
 }

@@ -143,6 +143,11 @@ final class Link {
         askNext(true);
     }
 
+    /** The end of any later stream withdraws its requests. */
+    void leave() {
+        open = open.toBuilder().setReconnects(false).build();
+    }
+
     boolean isWritable() {
         return current != null && current.call.isReady();
     }

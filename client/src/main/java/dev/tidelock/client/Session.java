@@ -489,6 +489,7 @@ final class Session implements Link.Listener {
         flushLater = false;
         if (!leaveSent && isLeaving() && link.isWritable()) {
             leaveSent = true;
+            link.leave();
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
         boolean sendOperations = ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());

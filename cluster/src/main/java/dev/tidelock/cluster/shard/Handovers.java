@@ -179,7 +179,7 @@ final class Handovers {
 
     private CompletableFuture<Void> handOver(Copy copy, List<String> wanted) {
         return successor(self, copy.report(), wanted)
-                .map(copy.group()::transferLeadership)
+                .map(copy::handOver)
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 }

@@ -33,7 +33,11 @@ final class AwaitedClients {
 
     /** The client is about to be sent away. */
     void expect(ClientLane lane) {
-        lane.setNote(Effect.Note.AWAITED, 1);
+        expect(lane, 1);
+    }
+
+    private void expect(ClientLane lane, long lastSeq) {
+        lane.setNote(Effect.Note.AWAITED, Math.max(lastSeq, lane.note(Effect.Note.AWAITED)));
         Timers.Timer earlier =
                 leases.put(lane, port.region.context.timers.after(DurableWaiting.LEASE_NANOS, () -> end(lane)));
         if (earlier != null) {
@@ -41,10 +45,10 @@ final class AwaitedClients {
         }
     }
 
-    /** The client has been sent away. */
-    void await(ClientLane lane) {
+    /** The client has been sent away, with any requests up to that one. */
+    void await(ClientLane lane, long lastSeq) {
         if (port.canBeReason()) {
-            expect(lane);
+            expect(lane, lastSeq);
             absent.add(lane);
             port.changed();
         } else {
@@ -54,7 +58,14 @@ final class AwaitedClients {
 
     void restore(ClientLane lane) {
         if (lane.note(Effect.Note.AWAITED) != 0) {
-            await(lane);
+            await(lane, 1);
+        }
+    }
+
+    /** Without a stream, a client repeats its requests one by one, so it is back only with the last. */
+    void noteRepeat(ClientLane lane) {
+        if (contains(lane) && Math.max(lane.waiting.gap(), lane.position()) > lane.note(Effect.Note.AWAITED)) {
+            end(lane);
         }
     }
 

@@ -43,10 +43,11 @@ final class Bearers {
         for (Use use : List.copyOf(uses)) {
             if (context.host.isRevoked(use.bearer().id())) {
                 var _ = withdraw(use, "was revoked");
-            } else if (nowMillis >= use.bearer().expiresMillis()
-                    && withdraw(use, "expired")
-                    && !use.lane().hasStream()) {
-                use.lane().port.awaited.await(use.lane());
+            } else if (nowMillis >= use.bearer().expiresMillis()) {
+                long lastSeq = withdraw(use, "expired");
+                if (lastSeq > 0 && !use.lane().hasStream()) {
+                    use.lane().port.awaited.await(use.lane(), lastSeq);
+                }
             }
         }
         if (!uses.isEmpty()) {
@@ -54,8 +55,8 @@ final class Bearers {
         }
     }
 
-    /** Returns whether there were any. An open stream is at this server, which is about to end it. */
-    private boolean withdraw(Use use, String fate) {
+    /** Returns the last seq, or 0 if there was none. An open stream is at this server, which is about to end it. */
+    private long withdraw(Use use, String fate) {
         ClientLane lane = use.lane();
         Predicate<PortSession> bears = session -> use.bearer().equals(session.bearer());
         Predicate<PortSession> due = bears.and(session -> session.isDetached() || !session.isStream());
@@ -69,6 +70,6 @@ final class Bearers {
                 lane.withdraw(session, request);
             }
         }
-        return !requests.isEmpty();
+        return requests.stream().mapToLong(request -> request.seq).max().orElse(0);
     }
 }

@@ -226,7 +226,7 @@ public final class ClientLane extends Lane {
             durable.asked(seq, timeoutNanos);
             port.bearers.watch(this, session);
             if (session.hasTicket() && !session.isRestored()) {
-                noteReturn();
+                port.awaited.noteRepeat(this);
             }
         }
     }
@@ -410,6 +410,9 @@ public final class ClientLane extends Lane {
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).answer(seq, outcome, durable);
         }
+        if (this.durable != null && port.kind() == End.Kind.TAKE && outcome.value() != null) {
+            this.durable.noteTaken(outcome.value());
+        }
         settledThrough(seq);
     }
 
@@ -423,6 +426,9 @@ public final class ClientLane extends Lane {
             for (PortSession listener : listeners) {
                 listener.answer(firstSeq, run, from, to, port.kind() == End.Kind.TAKE, durable);
             }
+        }
+        if (this.durable != null && port.kind() == End.Kind.TAKE) {
+            this.durable.noteTaken(run.items().getFirst());
         }
         settledThrough(firstSeq + run.count() - 1);
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
@@ -8,6 +9,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.Value;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ final class DurableWaiting {
 
     private Timers.@Nullable Timer lease;
 
+    /** Runs while the client is away with a job. */
+    private Timers.@Nullable Timer dismissal;
     /** Whether a request without a timeout may be waiting. */
     private boolean needsLease;
 
@@ -173,11 +177,29 @@ final class DurableWaiting {
 
     /** A session has come or gone. The lease runs while the client has none. */
     void noteSign() {
+        if (dismissal != null && lane.isConnected()) {
+            dismissal.cancel();
+            dismissal = null;
+        }
         if (lease != null) {
             lease.cancel();
         }
         boolean runs = needsLease && !lane.isConnected() && lane.waiting.count() > 0;
         lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
+    }
+
+    /** The takes of a worker that is away end within half a job's lease, or they would get that job again until it had no tries left. */
+    void noteTaken(Value item) {
+        if (dismissal == null && EphemeralNames.isEphemeral(lane) && !lane.isConnected()) {
+            long leaseMillis = JobResult.Ticket.leaseMillisOf(item);
+            if (leaseMillis > 0) {
+                dismissal = context.timers.after(
+                        Math.min(LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(leaseMillis / 2)), () -> {
+                            dismissal = null;
+                            lane.withdrawDetached();
+                        });
+            }
+        }
     }
 
     /** The log has any number of takes as one run, so they must take hardly more memory here. */

@@ -313,7 +313,8 @@ public final class PortSession implements Session {
 
     @Override
     public void close() {
-        if (stream && !detached && lane != null && lane.sessions.size() == 1 && checkedIn) {
+        // The handover has not redirected a stream that ends in this term.
+        if (stream && lane != null && lane.sessions.size() == 1 && checkedIn) {
             lane.port.awaited.end(lane);
         }
         caller = null;

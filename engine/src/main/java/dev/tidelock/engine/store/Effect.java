@@ -101,7 +101,7 @@ public sealed interface Effect {
      * negative seq, which release 0.4.0 keeps and never finds.
      */
     record Note(int end, int lane, int kind, long value) implements Effect {
-        /** 1 while the client is expected back. */
+        /** While the client is expected back, the last seq that it had asked for, or else 1. */
         public static final int AWAITED = 0;
 
         // Of the token under which the client last had a request saved.

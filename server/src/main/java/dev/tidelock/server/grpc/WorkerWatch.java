@@ -1,6 +1,6 @@
 package dev.tidelock.server.grpc;
 
-import com.google.protobuf.ByteString;
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
@@ -11,8 +11,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkerWatch {
     /** For a ping to arrive, past the time at which it is due. */
     private static final long PING_SLACK_MILLIS = 150;
-
-    // A job begins with its ticket, which ends with the lease.
-    private static final ByteString JOB_START = ByteString.copyFromUtf8("{\"ticket\":\"");
-    private static final Pattern TICKET = Pattern.compile("\\d+-[0-9a-f]{16}-(\\d{1,18})\"");
-    private static final int MOST_HEAD_BYTES = 80;
 
     private final AtomicLong portLeaseMillis;
     private final PingAdvice pings;
@@ -66,7 +59,7 @@ final class WorkerWatch {
         }
         Value item = response.completions().lastItem();
         if (item != null) {
-            long millis = leaseMillisOf(item.bytes());
+            long millis = JobResult.Ticket.leaseMillisOf(item);
             if (millis != portLeaseMillis.get()) {
                 portLeaseMillis.set(millis);
             }
@@ -79,15 +72,6 @@ final class WorkerWatch {
             alarm.cancel(false);
             alarm = null;
         }
-    }
-
-    private static long leaseMillisOf(ByteString item) {
-        if (!item.startsWith(JOB_START)) {
-            return 0;
-        }
-        ByteString head = item.substring(JOB_START.size(), Math.min(item.size(), MOST_HEAD_BYTES));
-        Matcher ticket = TICKET.matcher(head.toStringUtf8());
-        return ticket.lookingAt() ? Long.parseLong(ticket.group(1)) : 0;
     }
 
     private void setAlarm() {

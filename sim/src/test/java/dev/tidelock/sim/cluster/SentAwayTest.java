@@ -4,7 +4,10 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Bearer;
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -95,6 +98,56 @@ class SentAwayTest {
         assertThat(put().hears()).isEmpty();
         assertThatNothingIsKept();
         assertThatATakeGetsTheItem();
+    }
+
+    @Test
+    void andSoDoesEachOfSeveralThatAreRepeatedOneByOne() {
+        Service reader = cluster.open("out");
+        reader.session.authorize(new Bearer(TOKEN, cluster.millis() + 1000));
+        reader.take();
+        reader.take();
+        cluster.run(1250);
+        Service writer = put();
+        writer.put(item(2));
+
+        for (int seq = 1; seq <= 2; seq++) {
+            Service repeat = cluster.open("out");
+            repeat.session.identify(seq);
+            repeat.session.take(seq, Session.NO_TIMEOUT);
+            cluster.run(200);
+            assertThat(repeat.taken).containsExactly(item(seq));
+        }
+        writer.put(item(3));
+        assertThat(writer.hears()).hasSize(3);
+    }
+
+    @Test
+    void aStreamThatEndedBeforeTheHandoverIsNotAwaited() {
+        Service reader = stream();
+        reader.session.checkIn();
+        reader.session.expectRedirect();
+        cluster.run(5);
+        reader.session.detach();
+        cluster.run(5);
+        cluster.elect(0);
+        assertThat(put().hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void aWorkerThatIsAwayGetsNoJobAfterHalfALease() throws IOException {
+        Service worker = new Service(cluster, "out");
+        worker.takeAll(3);
+        cluster.run(5);
+        cluster.restart(0);
+        Service writer = cluster.open("in");
+        for (int pause : List.of(800, 400, 5)) {
+            writer.put(Value.json("{\"ticket\":\"1-0123456789abcdef-2000\"}"));
+            cluster.run(pause);
+        }
+
+        Service back = new Service(cluster, "out");
+        back.takeAll(3);
+        assertThat(back.hears()).containsExactly("opened at 3 after done 0", "1 completed", "2 completed");
     }
 
     private void redirect(Upkeep upkeep) throws IOException {

@@ -30,6 +30,14 @@ final class Service implements Caller {
         this.session = cluster.hostOf(port).engine.open(World.NAME, port, client, resume, this);
     }
 
+    /** A library's reader without a name. */
+    Service(Lockstep cluster, String port) {
+        this.cluster = cluster;
+        var opening =
+                new Opening(Opening.Kind.EPHEMERAL_STREAM, false, Opening.ANY_GENERATION, Opening.ANY_GENERATION, 0);
+        this.session = cluster.hostOf(port).engine.open(World.NAME, port, "unnamed", opening, this);
+    }
+
     /** The port's usual client, on a port that runs no more. */
     Service(Lockstep cluster, String port, Operation operation, long deployment) {
         this.cluster = cluster;

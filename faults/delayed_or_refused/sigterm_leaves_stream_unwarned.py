@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""No step relies on the absence of a stream that a handover has redirected, until its client is back or its lease is
+over (docs/promises.md, Waiting).
+
+The leader of a `lossy` gets SIGTERM, and a reader's stream opens while the successor warms up. The redirect is slow,
+so a take crosses it. An item is put 1 s later, and 2 s after that the reader follows the redirect. It must get the
+item. With `--control` the stream was open before the signal.
+"""
+
+import socket
+import threading
+import time
+
+import grpc  # type: ignore[import]
+
+from harness.cluster import Cluster, Verdict, background, now, options, require, run, say, until
+from harness.port_stream import Stream, connect, takes
+
+
+def behind(gate: threading.Event, address: str) -> str:
+    """Another address of that server, for one connection, whose answers pass only while the gate is set."""
+    listener, (host, port) = socket.create_server(("127.0.0.1", 0)), address.split(":")
+
+    def pump(source: socket.socket, sink: socket.socket, gated: bool) -> None:
+        while data := source.recv(65536):
+            if gated:
+                gate.wait()
+            sink.sendall(data)
+
+    def serve() -> None:
+        client, server = listener.accept()[0], socket.create_connection((host, int(port)))
+        background(lambda: pump(client, server, False))
+        pump(server, client, True)
+
+    background(serve)
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def case() -> Verdict:
+    args = options(control=False)
+    with Cluster(3, "400m") as c:
+        c.await_health()
+        time.sleep(5)
+        c.deploy("feed", "(in, out) { lossy(in, out) }", c.site_of(0))
+        c.put("feed/in", "first", 1, 0).check()
+        leader, shard = c.leader("feed"), c.fragment("feed")["shard"]
+        server, via = c.servers[leader], c.others(leader)[0]
+        (gate := threading.Event()).set()
+        channel = connect(behind(gate, server.address))
+        grpc.channel_ready_future(channel).result(10)
+        if not args.control:
+            c.fail("terminate", leader)
+            time.sleep(0.1)
+        stream = Stream(channel, "feed/out", "reader")
+        require(stream.opened.wait(10) and not until(lambda: stream.ended, 0.03, 0.01), "the stream did not open")
+        gate.clear()
+        opened = now()
+        if args.control:
+            c.fail("terminate", leader)
+
+        def moved() -> bool:
+            connectors = c.call("status", {"connector": "feed"}, via).body.get("connectors")
+            return bool(connectors and connectors[0]["fragments"][0]["server"] not in (None, server.id))
+
+        require(until(moved, 9, 0.05), "the leader stayed")
+        say(f"the lead moved {now() - opened:.2f} s after the stream had opened")
+        stream.send(takes(1, 1))
+        time.sleep(1)
+        put = c.ask(via, "feed/in", 1, 30, "item")
+        time.sleep(2)
+        early = put.done()
+        gate.set()
+        require(until(lambda: stream.ended == "redirect", 5, 0.01), f"no redirect came: {stream.ended}")
+        taken = c.take("feed/out", "reader", 1, via, timeoutMs=2000)
+        put.result().check()
+    return taken.ok, f"the put completed before the reader was back: {early}; the take got {taken}"
+
+
+run(case)
