@@ -74,6 +74,10 @@ public record JobResult(
         }
     }
 
+    public boolean isRenewal() {
+        return value == null && error == null;
+    }
+
     /** Of an item that has passed the {@link InletCheck}. */
     public static JobResult of(Value item) {
         try {

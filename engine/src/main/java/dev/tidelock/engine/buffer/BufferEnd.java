@@ -156,7 +156,7 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isOutOfService() {
-        return super.isOutOfService() || isReliedOnElsewhere() || isStale();
+        return super.isOutOfService() || isReliedOnElsewhere() || isStale() || givesWay();
     }
 
     private boolean isReliedOnElsewhere() {
@@ -179,6 +179,10 @@ public final class BufferEnd extends OwnEnd {
 
     private boolean isStale() {
         return coupling != null && coupling.isStale();
+    }
+
+    private boolean givesWay() {
+        return coupling != null && coupling.givesWay() && isDecidedSoon();
     }
 
     @Override
@@ -205,7 +209,7 @@ public final class BufferEnd extends OwnEnd {
     public boolean isBlockedBriefly() {
         return (isStale()
                         ? isDecidedSoon() && Arrays.stream(affecting).allMatch(BufferEnd::isDecidedSoon)
-                        : isReliedOnElsewhere())
+                        : isReliedOnElsewhere() || givesWay())
                 && blockers().allMatch(BufferEnd::isDecidedSoon)
                 && !broken
                 && !super.isOutOfService();
@@ -482,6 +486,9 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public void needRefused() {
+        if (coupling != null) {
+            coupling.needRefused();
+        }
         blockers().filter(other -> other.yielding == null).forEach(other -> {
             other.startYielding(RETURN_NANOS);
             other.changed();
@@ -490,6 +497,9 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public void needMet() {
+        if (coupling != null) {
+            coupling.needMet();
+        }
         for (BufferEnd other : affected) {
             other.stopYielding();
         }
@@ -522,6 +532,24 @@ public final class BufferEnd extends OwnEnd {
             yielding.cancel();
             yielding = null;
             changed();
+        }
+    }
+
+    @Override
+    public void acquire(Hold hold, Chain chain, long round) {
+        expect(hold, 1);
+        super.acquire(hold, chain, round);
+    }
+
+    @Override
+    public void release(Hold hold, boolean happened) {
+        expect(hold, -1);
+        super.release(hold, happened);
+    }
+
+    private void expect(Hold hold, int change) {
+        if (coupling != null && kind() == End.Kind.PUSH && hold.role() != Hold.Role.REASON && hold.value() != null) {
+            coupling.expect(hold.value(), change);
         }
     }
 

@@ -28,6 +28,17 @@ public interface Coupling {
     /** Whether an output's items may be in the wrong order, until the buffer has done its work. */
     boolean isStale();
 
+    /** Whether an input admits no further step for now, so that a {@linkplain #isStale stale} output has its turn. */
+    boolean givesWay();
+
+    /** See {@link BufferEnd#needRefused}. */
+    void needRefused();
+
+    void needMet();
+
+    /** Undecided rounds hold a place for that item so many times more, or fewer. */
+    void expect(Value item, int change);
+
     void used(long stepId);
 
     void holdsChanged();

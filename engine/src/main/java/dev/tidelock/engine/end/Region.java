@@ -145,8 +145,9 @@ public abstract class Region {
         if (!awaitingRun.isEmpty()) {
             Search unfinished = part.steps == stepsBefore ? Search.PENDING : Search.FOUND_STEPS;
             Search search = run.isQueued() || isSearching() || isUnsettled() ? unfinished : Search.FOUND_NONE;
-            awaitingRun.forEach(listener -> listener.accept(search));
+            List<Consumer<Search>> listeners = awaitingRun;
             awaitingRun = List.of();
+            listeners.forEach(listener -> listener.accept(search));
         }
     }
 

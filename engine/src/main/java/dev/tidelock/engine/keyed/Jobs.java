@@ -153,6 +153,7 @@ final class Jobs implements Kind {
     private final SequencedMap<Job, Deferred> deferred = new LinkedHashMap<>();
 
     private long nextResult;
+    private int undecidedRenewals;
     private int behindTheirKeys;
 
     /** How many jobs to offer ahead. It follows the workers' pace, since an offer is written in vain if an older job comes first. */
@@ -303,7 +304,19 @@ final class Jobs implements Kind {
 
     @Override
     public boolean isStale(int end) {
-        return end == WORK && (hasResultsToSettle() || results.undecided() > 0 || mustWithdraw());
+        return end == WORK && (hasResultsToSettle() || awaitsUndecidedResults() || mustWithdraw());
+    }
+
+    /** A renewal frees no job. Within one region it is awaited all the same, or {@link #isAmidStep} might never end. */
+    private boolean awaitsUndecidedResults() {
+        return results.undecided() > (work.outer.region.equals(results.outer.region) ? 0 : undecidedRenewals);
+    }
+
+    @Override
+    public void expect(int input, Value item, int change) {
+        if (input == RESULT && JobResult.of(item).isRenewal()) {
+            undecidedRenewals += change;
+        }
     }
 
     @Override

@@ -53,6 +53,7 @@ public final class KeyedBuffer extends Region {
     private final Chore absorb = new Chore(context.reporting::add, this::absorb);
 
     private final Kind kind;
+    private final RightOfWay rightOfWay;
 
     private boolean settled;
     private boolean absorbed;
@@ -87,6 +88,12 @@ public final class KeyedBuffer extends Region {
         }
         table = new Table(store, part, queues, this::stir);
         kind = Kind.of(table);
+        rightOfWay = new RightOfWay(
+                IntStream.range(0, store.inputs())
+                        .filter(kind::takesResults)
+                        .mapToObj(input -> queues.get(input).outer)
+                        .toList(),
+                runNext);
         couple(queues.subList(0, queues.size() - 1).stream()
                 .map(queue -> queue.outer)
                 .toList());
@@ -354,6 +361,28 @@ public final class KeyedBuffer extends Region {
         @Override
         public boolean isStale() {
             return kind.isStale(end);
+        }
+
+        @Override
+        public boolean givesWay() {
+            return rightOfWay.stops(table.queues.get(end).outer);
+        }
+
+        @Override
+        public void needRefused() {
+            if (isStale()) {
+                rightOfWay.claim(table.queues.get(end).outer);
+            }
+        }
+
+        @Override
+        public void needMet() {
+            rightOfWay.giveUp(table.queues.get(end).outer);
+        }
+
+        @Override
+        public void expect(Value item, int change) {
+            kind.expect(end, item, change);
         }
 
         @Override

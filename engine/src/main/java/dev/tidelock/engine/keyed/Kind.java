@@ -35,6 +35,9 @@ interface Kind {
     /** A step has used that end. It must write nothing here. */
     default void used(int end, long stepId) {}
 
+    /** See {@link Coupling#expect}. */
+    default void expect(int input, Value item, int change) {}
+
     /** Takes in what steps have done. It is called before their record is cut, and also while the part is paused. */
     default void absorb() {}
 
