@@ -187,8 +187,9 @@ Check with `sim/seeds calm` and `timed`, which need no change, and with a test t
 
 | `deploy --patience` | Use it if |
 |---|---|
-| `1s`, the default | Partners come back within about 2 s. |
-| More, up to `1m` | They take longer. Younger steps may then stand still for that long. |
+| `1s`, the default | Nothing else applies. It [grows](growing-patience.md) for slow partners. |
+| More, up to `1m` | Partners are slow, and a request must not need several tries. |
+| Less | No step may stand still for longer. |
 | `0` | The number of steps matters more than who gets them. In a saturated ring, the nearest party may then get ten times the turns of another. |
 
 ## The rules as built

@@ -14,6 +14,7 @@ import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Settings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
  * should take, and at most for the request's age or the connector's patience, besides the round trips. After a wait in vain, the next
  * comes when its age has doubled. No other request waits for the same partner until that has been back, and no step is kept back twice.
  * So patience adds one wait at most to the bound on progress.
+ *
+ * <p>A wait that the patience has cut short says nothing about the partners, so the request's next may be longer.
  */
 final class Waits {
     private static final int REVIEWS_IN_PATIENCE = 20;
@@ -46,6 +49,8 @@ final class Waits {
 
     /** In times that a vote may take: for a loan, and for the rounds under way. */
     private static final int VOTES_IN_A_WAIT = 2;
+
+    private static final int GROWTH_OF_PATIENCE = 4;
 
     private final class Wait {
         final Lane lane;
@@ -59,6 +64,15 @@ final class Waits {
         /** Whether the rarest end is back, or about to be. */
         boolean keeps;
 
+        /** The request's patience. */
+        long limitNanos;
+
+        /** Whether that is less than the other ends should take. */
+        boolean isCutShort;
+
+        /** Whether it was the request's first to be cut short. */
+        boolean isRepeatedAtOnce;
+
         /** The ends of the steps that it has kept back. */
         final BitSet delayed = new BitSet();
 
@@ -70,6 +84,7 @@ final class Waits {
             this.ends = ends;
             this.passedSince = passedSince(lane);
             this.rarest = findRarest();
+            this.limitNanos = patienceNanos(lane);
             this.timer = context.timers.after(2 * Math.max(age(lane), patienceNanos), this::giveUp);
         }
 
@@ -81,8 +96,18 @@ final class Waits {
                     .orElseThrow();
         }
 
+        /** Of two ends that are about as rare, each might otherwise yield to the other just as it comes back. */
+        private void reviseRarest() {
+            int other = findRarest();
+            long nowTicket = context.ticket();
+            if (2 * view.end(other).usage.pauseNanos(nowTicket)
+                    > 3 * view.end(rarest).usage.pauseNanos(nowTicket)) {
+                rarest = other;
+            }
+        }
+
         void proceed() {
-            rarest = findRarest();
+            reviseRarest();
             if (!lane.isFree()
                     || lane.since > since
                     || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE)
@@ -97,7 +122,10 @@ final class Waits {
                 context.count(Counter.WAITS);
                 keeps = true;
                 timer.cancel();
-                timer = context.timers.after(keepNanos(), this::giveUp);
+                long pauseNanos = longestPauseNanos();
+                isCutShort = Math.min(pauseNanos, age(lane)) > limitNanos;
+                long keepNanos = Math.min(2 * Math.min(pauseNanos, age(lane) / 2), limitNanos);
+                timer = context.timers.after(keepNanos + roundTripsNanos(ends), this::giveUp);
             }
         }
 
@@ -105,17 +133,20 @@ final class Waits {
             return ends.stream().allMatch(Waits.this::isAtHand);
         }
 
-        private long keepNanos() {
-            long pauseNanos = ends.stream()
+        private long longestPauseNanos() {
+            return ends.stream()
                     .filter(end -> !isAtHand(end))
                     .mapToLong(end -> view.end(end).usage.pauseNanos(context.ticket()))
                     .max()
                     .orElse(0);
-            return Math.min(2 * Math.min(pauseNanos, age(lane) / 2), patienceNanos) + roundTripsNanos(ends);
         }
 
         private void giveUp() {
             helped.remove(lane.end);
+            if (isCutShort && limitNanos < mostPatienceNanos) {
+                isRepeatedAtOnce = limitNanos == patienceNanos;
+                limitNanos = Math.min(GROWTH_OF_PATIENCE * limitNanos, mostPatienceNanos);
+            }
             end();
             if (keeps) {
                 // It was in vain for the step's other requests too, which would otherwise each wait in turn.
@@ -139,20 +170,25 @@ final class Waits {
 
         private void pause(Lane request) {
             long nowTicket = context.ticket();
-            pauses.put(request.end, new Pause(nowTicket, nowTicket + (keeps ? age(request) : 0)));
+            pauses.put(
+                    request.end,
+                    new Pause(nowTicket, nowTicket + (keeps && !isRepeatedAtOnce ? age(request) : 0), limitNanos));
         }
     }
 
-    /** When the last wait for a request was over, and when the next may begin. */
-    private record Pause(long fromTicket, long untilTicket) {}
+    /** When the last wait for a request was over, when the next may begin, and how long that may be. */
+    private record Pause(long fromTicket, long untilTicket, long patienceNanos) {}
 
     final Rotation rotation;
     private final Region region;
     private final Context context;
     private final View view;
     private final Chore review;
-    private final boolean applies;
     private final long patienceNanos;
+    private final long mostPatienceNanos;
+
+    /** Where no distance keeps partners out of step, most meet by themselves. A request then gets its first wait only at this age. */
+    private final long leastAgeNanos;
 
     /** By each of their ends. */
     private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
@@ -178,14 +214,16 @@ final class Waits {
         this.rotation = new Rotation(view, context, this::planAfresh);
         this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
                 region.part.store.part().settings().patienceMs());
+        long usualNanos = TimeUnit.MILLISECONDS.toNanos(Settings.DEFAULT.patienceMs());
+        this.mostPatienceNanos = TimeUnit.MILLISECONDS.toNanos(
+                region.part.store.part().settings().mostPatienceMs());
         this.review = new Chore(work -> context.timers.after(patienceNanos / REVIEWS_IN_PATIENCE, work), this::review);
-        // Within one shard, a partner comes back with no delay that would keep it out of step with another.
         boolean hasFarBuffers = region.part.isSpread
                 && view.ends()
                                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                                 .count()
                         > 1;
-        this.applies = view.size() >= FEWEST_ENDS && (region.coordinatesOthers() || hasFarBuffers);
+        this.leastAgeNanos = region.coordinatesOthers() || hasFarBuffers ? 0 : Math.min(patienceNanos, usualNanos);
     }
 
     boolean isIdle() {
@@ -266,7 +304,7 @@ final class Waits {
         if (!helped.isEmpty() || !rotation.isIdle()) {
             rotation.beginPass(helped);
         }
-        if (applies && patienceNanos > 0) {
+        if (view.size() >= FEWEST_ENDS && patienceNanos > 0) {
             review.schedule();
         }
     }
@@ -305,7 +343,7 @@ final class Waits {
         for (int seen = 0; seen < view.size() && passed.size() < ENDS_EXAMINED_AT_A_TIME; seen++) {
             nextExamined = (nextExamined + 1) % view.size();
             Lane lane = view.end(nextExamined).first();
-            if (lane != null && isDue(lane) && latestUse > passedSince(lane)) {
+            if (lane != null && isDue(lane) && latestUse > passedSince(lane) && age(lane) >= leastAgeNanos) {
                 passed.add(lane);
             }
         }
@@ -333,6 +371,11 @@ final class Waits {
                 && end.custody != Custody.ABOVE
                 && !waits.containsKey(end.viewIndex)
                 && (pause == null || pause.fromTicket < unservedSince(lane) || pause.untilTicket <= context.ticket());
+    }
+
+    private long patienceNanos(Lane lane) {
+        Pause pause = pauses.get(lane.end);
+        return pause == null || pause.fromTicket < unservedSince(lane) ? patienceNanos : pause.patienceNanos;
     }
 
     static long unservedSince(Lane lane) {

@@ -1,0 +1,75 @@
+package dev.tidelock.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.model.Settings;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A put needs two buffers. Their readers take in turn, and rivals fill each place as it comes. */
+class TwoPartnersTest {
+    private static final String CUT = "both=0 n=0 in2=0 m=1 in1=1 out1=2 out2=2";
+
+    private static final class Queues {
+        final Lockstep cluster;
+        final List<Service> rivals;
+        final List<Service> readers;
+        final Service both;
+
+        Queues(long patienceMillis, String placement) {
+            cluster = Lockstep.withPatience(patienceMillis, """
+                    (both, in1, in2, out1, out2) {
+                      sync(both, m) sync(both, n) sync(in1, m) sync(in2, n) fifo1(m, out1) fifo1(n, out2)
+                    }""", placement);
+            rivals = Stream.of("in1", "in2").map(cluster::open).toList();
+            readers = Stream.of("out1", "out2").map(cluster::open).toList();
+            both = cluster.open("both");
+            cluster.run(100, () -> rivals.forEach(rival -> rival.keepOpen(2)));
+            both.keepOpen(1);
+        }
+
+        void read(long millis, int periodMillis) {
+            cluster.run(millis, () -> {
+                rivals.forEach(rival -> rival.keepOpen(2));
+                if (cluster.millis() % (periodMillis / 2) == 0) {
+                    readers.get(cluster.millis() % periodMillis == 0 ? 0 : 1).keepOpen(1);
+                }
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', 20, 1500",
+        "'', 200, 2000",
+        "'', 6000, 30000",
+        "'', 20000, 200000",
+        CUT + ", 200, 2000",
+        CUT + ", 6000, 30000"
+    })
+    void itIsServedByDefault(String placement, int periodMillis, long withinMillis) {
+        Queues queues = new Queues(Settings.DEFAULT.patienceMs(), placement);
+        queues.read(withinMillis, periodMillis);
+        assertThat(queues.both.completions()).isOne();
+        queues.both.keepOpen(1);
+        queues.read(withinMillis, periodMillis);
+        assertThat(queues.both.completions()).isEqualTo(2);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void evenIfItsPartnersComeOverAMinuteApart() {
+        assertThatThrownBy(() -> itIsServedByDefault("", 130_000, 1_500_000)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void aPatienceThatWasLoweredDoesNotGrow() {
+        Queues queues = new Queues(100, "");
+        queues.read(20_000, 600);
+        assertThat(queues.rivals).allMatch(rival -> rival.longestGapMillis(0) < 600 + 110);
+    }
+}
