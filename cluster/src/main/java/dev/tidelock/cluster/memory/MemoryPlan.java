@@ -77,6 +77,9 @@ public final class MemoryPlan {
     /** HTTP bodies, unanswered gRPC puts, and deploys that wait. */
     public final SharedPool requests = new SharedPool(() -> limitBytes(Use.REQUESTS));
 
+    /** The unanswered gRPC puts among the {@link #requests}. Those that wait count towards their shards' shares too. */
+    public final SharedPool streamedPuts = requests.upToHalf();
+
     /** What clients have yet to read. It is apart from the requests, since an answer may be what they wait for. */
     public final SharedPool answers = new SharedPool(() -> limitBytes(Use.ANSWERS));
 

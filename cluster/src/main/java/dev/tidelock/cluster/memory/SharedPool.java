@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class SharedPool {
     private final Pool pool;
     private final Map<String, Long> bytesByOwner = new HashMap<>();
     private final List<Runnable> untold = new ArrayList<>();
+    private LongConsumer onUse = _ -> {};
     private @Nullable Claim asker;
     private long nextSearchNanos = Long.MIN_VALUE;
 
@@ -36,6 +39,21 @@ public final class SharedPool {
     public SharedPool(LongSupplier limit, LongSupplier clock) {
         this.pool = new Pool(limit);
         this.clock = clock;
+    }
+
+    /**
+     * A pool for holders that cannot be turned away before they hold, and that something else bounds. It has whatever this one's
+     * own holders leave, but takes at most half from those.
+     */
+    public SharedPool upToHalf() {
+        Claim half = new Claim();
+        AtomicLong countedBytes = new AtomicLong();
+        SharedPool inner = new SharedPool(() -> Math.max(0, limitBytes() - usedBytes + countedBytes.get()), clock);
+        inner.onUse = bytes -> {
+            countedBytes.set(Math.min(bytes, limitBytes() / 2));
+            half.hold(countedBytes.get());
+        };
+        return inner;
     }
 
     public long usedBytes() {
@@ -193,6 +211,7 @@ public final class SharedPool {
             bytes = newBytes;
             pool.add(moreBytes);
             usedBytes = pool.usedBytes();
+            onUse.accept(usedBytes);
             if (!owner.isEmpty() && moreBytes != 0) {
                 bytesByOwner.merge(owner, moreBytes, (held, more) -> held + more == 0 ? null : held + more);
             }

@@ -12,6 +12,23 @@ class SharedPoolTest {
     private final List<String> evicted = new ArrayList<>();
 
     @Test
+    void streamsThatOverdrawTheRequestsLeaveHalfToOthers() {
+        MemoryPlan plan = new MemoryPlan(256 << 20);
+        long limit = plan.requests.limitBytes();
+        SharedPool.Claim streams = plan.streamedPuts.new Claim();
+        SharedPool.Claim other = plan.requests.new Claim();
+
+        streams.hold(2 * limit);
+        assertThat(streams.mayGrow()).isFalse();
+        assertThat(other.tryHold("", 0, limit * 2 / 3)).isFalse();
+        assertThat(other.tryHold("", 0, limit / 3)).isTrue();
+
+        streams.release();
+        assertThat(plan.requests.usedBytes()).isEqualTo(limit / 3);
+        assertThat(plan.streamedPuts.limitBytes()).isEqualTo(limit - limit / 3);
+    }
+
+    @Test
     void onlyClaimsWhoseClientsHaveStalledMakeWay() {
         SharedPool.Claim kept = awaiting("kept");
         SharedPool.Claim moving = awaiting("moving");

@@ -104,7 +104,7 @@ public final class GrpcServer implements Closeable {
                     ports,
                     relief,
                     metrics,
-                    new WaitingPuts(plan.requests),
+                    new WaitingPuts(plan.streamedPuts),
                     streamTransport,
                     leader -> tunnels.open(
                             leader.id(),
