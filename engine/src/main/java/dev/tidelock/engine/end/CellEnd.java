@@ -6,7 +6,7 @@ import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.model.Value;
 
-/** A memory cell. If its pool has no room for its connector, an empty one takes part in no step, and any other in none that makes it larger. */
+/** A memory cell. If its pool has no room for its connector, it takes part in no step that makes it larger, beyond a small size. */
 public final class CellEnd extends OwnEnd {
     /** Any cell may have so much, so that counters and the like go on. */
     private static final int SMALL_BYTES = 256;
@@ -16,11 +16,6 @@ public final class CellEnd extends OwnEnd {
     public CellEnd(EndStore store, Region region, int index) {
         super(store, region, index);
         var _ = weigh();
-    }
-
-    @Override
-    public boolean isOutOfService() {
-        return super.isOutOfService() || isOverLimit();
     }
 
     @Override

@@ -34,6 +34,9 @@ final class RowPager extends Occupant.Paged {
     private static final int BATCH_ROWS = 4096;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Whatever others hold. It is a part of what the buffer's definition was charged at its deploy. */
+    private static final long ASSURED_BYTES = 4 << 10;
+
     private final Table table;
     private final KeyedStore store;
     private final Queue queue;
@@ -101,6 +104,11 @@ final class RowPager extends Occupant.Paged {
     /** The row is about to lose its items from that one on. */
     void release(TableRow row, int first) {
         setInUse(row, first, null);
+    }
+
+    @Override
+    protected boolean hasRoom() {
+        return heapBytes() < ASSURED_BYTES || super.hasRoom();
     }
 
     /** Whether rows must not grow until some of their items have been paged out. */

@@ -124,13 +124,13 @@ public final class PortEnd extends OwnEnd {
                 .collect(Collectors.toSet());
     }
 
-    /** Null if a new client can have a lane. */
+    /** Null if a new client can have a lane. The first always can, since the port was charged for that much at its deploy. */
     public @Nullable String whyClosedToNewClients() {
         if (clients.size() >= Limits.CLIENTS_PER_PORT) {
             return "the port has " + Limits.CLIENTS_PER_PORT + " clients already; collect those that are gone";
         }
         Account.Use lanes = region.part.account.of(Budget.Kind.CLIENTS);
-        return lanes.allows(lanes.bytes())
+        return clients.isEmpty() || lanes.allows(lanes.bytes())
                 ? null
                 : "the shard has no memory for another client; collect those that are gone";
     }

@@ -590,6 +590,33 @@ class MemoryTest {
         assertThat(completions(writers)).isEqualTo(8);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "variable(a, b)",
+                "sync(a, j[1]) sync(a, j[2]) join<\"value\", \"1h\", 9>(j[1..2], b, b)",
+                "jobs<\"value\", \"1h\", 1, 9>(a, b, in[1], out[1], out[2])"
+            })
+    void cellsThatFillAShardLeaveEveryOtherHolderALittle(String neighbour) {
+        Lockstep cluster =
+                limited("(in[1..9], out[1..9], a, b) { for i = 1..9 variable(in[i], out[i]) " + neighbour + " }", "");
+        for (int cell = 2; cell <= 9; cell++) {
+            cluster.open("in[" + cell + "]").put(text(MEBIBYTE));
+            cluster.run(10);
+        }
+        cluster.host(0).engine.admin().limitMemory(0, 0);
+        cluster.run(20);
+
+        Service writer = cluster.open("a");
+        writer.put(Service.item(1));
+        assertThat(writer.hears()).containsExactly("1 completed");
+
+        cluster.host(0).engine.admin().limitMemory(10 * MEBIBYTE, 0);
+        Service reader = cluster.open("b");
+        reader.take();
+        assertThat(reader.hears()).containsExactly("1 completed");
+    }
+
     @Test
     void cancelledPutsNeedNoRoomToBeRefused() {
         Lockstep cluster = new Lockstep("(in, out, in2, out2) { sync(in, out) sync(in2, out2) }", "");

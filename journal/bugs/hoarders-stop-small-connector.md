@@ -1,0 +1,14 @@
+# Several hoarders stopped a connector that needed little
+
+**Found by** a model that read this journal's admissions. `hoarders_stop_small_connector` then showed it: on 256 MB heaps, three connectors put 25 MB into variables,
+and a fourth could not set a variable, open a group or hand out a job.
+
+**Cause.** One hoarder leaves an eighth of a pool free, but a few together leave nothing. Cells cannot go to disk, so the pool stayed full. It was then closed even to holders that had nothing.
+
+**Fix.** Each holder may always have a little: a cell 256 bytes even if it is empty, a table 4 KiB, and a port one client. Their number is bounded, since
+each was charged more than that for its definition when it was deployed.
+
+**Still open.** A neighbour's cell cannot grow past 256 bytes until a hoarder shrinks (`--bytes 1000000`), and its `join` holds only a few groups.
+Ending that needs cells on disk. Reserving 2 MiB for each cell would refuse connectors that run today. Leaving cells to `Spill` would let the copies take nearly the whole heap.
+
+**Test.** `MemoryTest.cellsThatFillAShardLeaveEveryOtherHolderALittle`, and the script.
