@@ -19,7 +19,7 @@ milliseconds after a change, and parts tell each other of their ways along with 
 | Dead letters | They always get in. The buffers that they come from are enclosed once they have grown by an eighth of the limit since it was reached, or fill it alone. |
 | A `join` | Partners get in. The queues before a long join stay open for them, so only a loop through the join may open more groups. |
 | A `jobs` | Results get in. Jobs are offered until the connector is an eighth and 4 MiB over its limit. |
-| Steps that multiply or enlarge items | Long buffers close to all at twice the limit and 8 MiB, or when the disk allows a buffer under 16 MiB. |
+| Steps that multiply or enlarge items | A long buffer that leads only to readers closes to all at twice the limit and 8 MiB. [Any other](bugs/growing-items-stop-at-ceiling.md) closes only when the disk allows a buffer under 16 MiB. |
 
 ## Options
 
@@ -46,5 +46,5 @@ The first build let writers through to the ceiling in 21 of 45 tests, since the 
 
 ## Test
 
-`TinyLimitsTest` draws rows of queues, loops, delays, joins, jobs and failing filters, places them on up to three shards, and draws a limit from 256 bytes up.
+`TinyLimitsTest` draws rows of queues, loops, delays, joins, jobs and failing filters, places them on up to three shards, and draws a limit from 256 bytes up. Half of the seeds also draw a shard's memory, from 64 KiB up.
 Writers must be held back, and every item must leave. `-Dseeds=N` draws more.

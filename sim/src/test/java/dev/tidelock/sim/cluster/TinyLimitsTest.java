@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,12 +32,29 @@ class TinyLimitsTest {
         final List<Worker> workers = new ArrayList<>();
         final List<Service> readers = new ArrayList<>();
         long diskBytes = UNLIMITED;
+        private long headBytes = UNLIMITED;
 
         Limited(String definition, String placement, long maxBytes) {
             super(Lockstep.of(
                     Scenario.compile(definition),
                     placement,
                     maxBytes == UNLIMITED ? Settings.DEFAULT : Settings.DEFAULT.withMaxBytes(maxBytes)));
+        }
+
+        /** As a server would, it also keeps less at each buffer's front. */
+        void limitMemory(long bytes) {
+            headBytes = bytes / 10;
+            cluster.shards().forEach(shard -> cluster.host(shard).engine.admin().limitMemory(bytes, 0));
+        }
+
+        @Override
+        public long headBytes() {
+            return Math.min(headBytes, super.headBytes());
+        }
+
+        @Override
+        public long chunkBytes() {
+            return Math.min(headBytes / 4, super.chunkBytes());
         }
 
         void pass(int ticks, Runnable eachTick) {
@@ -148,6 +166,11 @@ class TinyLimitsTest {
         String what = definition + " at " + placement + ", limit " + limitBytes + ", items " + itemBytes;
         Limited shard = new Limited(definition, placement, byDisk ? UNLIMITED : limitBytes);
         shard.diskBytes = byDisk ? limitBytes : UNLIMITED;
+        if (!byDisk && random.nextBoolean()) {
+            long memoryBytes = 1L << random.nextInt(16, 22);
+            what += ", memory " + memoryBytes;
+            shard.limitMemory(memoryBytes);
+        }
         ports.stream()
                 .filter(port -> port.startsWith("work"))
                 .forEach(port -> shard.workers.add(new Worker(shard.cluster, port.substring(4))));
@@ -188,6 +211,49 @@ class TinyLimitsTest {
         shard.pass(3000, () -> {});
 
         assertThat(out.taken).hasSize(150);
+    }
+
+    /** Each of 100 items grows to 100 KB, which is past any allowance for a limit of 10 KB. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            100 | sync(in, y) fifo<999>(y, x) filter<"value.lap == 1">(x, out) filter<"value.lap == 0">(x, w) GROW(w, y)
+            100 | sync(in, y) delay<"300ms", 999>(y, x) filter<"value.lap == 1">(x, out) filter<"value.lap == 0">(x, v) fifo1(v, w) GROW(w, y)
+            1 | fifo<999>(in, x) GROW(x, y) filter<"value.n < 99">(y, a) filter<"value.n == 99">(y, b) fifo<999>(a, c) fifo<999>(b, d) syncdrain(c, d) sync(c, out)
+            """)
+    void itemsThatGrowAreNotHeldBackWhereNoReaderCouldHelp(int expected, String body) {
+        for (String placement : List.of("", "in=0 x=1 y=0 out=2")) {
+            Limited shard = grow(body, placement);
+
+            Service out = shard.read("out");
+            shard.pass(1500, () -> {});
+
+            assertThat(out.completions()).as(placement).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void itemsThatGrowWaitForAReaderThatCanMakeRoom() {
+        Limited shard = grow("fifo<999>(in, x) GROW(x, y) fifo<999>(y, out)", "");
+        assertThat(shard.heldBytes()).isLessThan(9_000_000);
+
+        Service out = shard.read("out");
+        shard.pass(1500, () -> {});
+
+        assertThat(out.completions()).isEqualTo(100);
+    }
+
+    private static Limited grow(String body, String placement) {
+        String growth = "transformer<\"{'n': value.n, 'lap': 1, 'pad': TEN.map(a, TEN.map(b, '%s'))}\">"
+                .replace("TEN", "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]")
+                .formatted("x".repeat(1000));
+        Limited shard = new Limited(
+                "(put, out) { delay<\"400ms\", 999>(put, in) " + body.replace("GROW", growth) + " }",
+                placement,
+                10_000);
+        Service in = shard.cluster.open("put");
+        IntStream.range(0, 100).forEach(number -> in.put(item(number, 10)));
+        shard.pass(1500, () -> {});
+        return shard;
     }
 
     @Test
