@@ -43,7 +43,7 @@ def case() -> Verdict:
         time.sleep(5)
         c.deploy("feed", "(in, out) { lossy(in, out) }", c.site_of(0))
         c.put("feed/in", "first", 1, 0).check()
-        leader, shard = c.leader("feed"), c.fragment("feed")["shard"]
+        leader = c.leader("feed")
         server, via = c.servers[leader], c.others(leader)[0]
         (gate := threading.Event()).set()
         channel = connect(behind(gate, server.address))

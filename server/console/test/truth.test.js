@@ -102,7 +102,17 @@ describe("what the console says", { timeout: 600_000 }, () => {
       assert.equal(await dot.evaluate((element) => element.style.background), "transparent");
       assert.equal(await rows.count(), 1);
     });
-    await visit(browser, cluster.url, (page) => page.locator(".card.dead", { hasText: "3 dead letters" }).waitFor());
+    await visit(browser, cluster.url, async (page) => {
+      await page.locator(".card.dead", { hasText: "3 dead letters" }).waitFor();
+      await page.route("**/v1/**status", async (route) => {
+        /** @type {Status} */
+        const status = await (await route.fetch()).json();
+        const connectors = status.connectors.filter(({ name }) => name === "failing");
+        await route.fulfill({ json: { ...status, connectors } });
+      });
+      await page.locator(".tiles > *", { hasText: /^0\s*items in buffers/ }).waitFor();
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+    });
   });
 
   it("lists the ports that wait first, opens the rest, and says when no name matches", async () => {

@@ -1,5 +1,6 @@
 import { addressOf } from "./address.js";
 import { backlogCard } from "./backlogs.js";
+import { holdsDeadLetters } from "./details.js";
 import { byName, counted, figure, firstRows, keyed, make, show, swatch } from "./dom.js";
 import { LoadView } from "./load-view.js";
 import { isCutOff } from "./outage.js";
@@ -63,7 +64,7 @@ export function clusterView() {
  */
 function totals(status, old) {
   const up = status.servers.filter((server) => server.up).length;
-  const buffers = status.connectors.flatMap((connector) => connector.buffers);
+  const buffers = status.connectors.flatMap((connector) => connector.buffers).filter((each) => !holdsDeadLetters(each));
   const items = figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0));
   const [alive, leader] = isCutOff(status) ? ["in reach", "leader in reach"] : ["up", "leader"];
   const unknown = buffers.filter((buffer) => buffer.fill === null).length;

@@ -56,6 +56,26 @@ class BacklogCopyTest {
             assertThat(Backups.recoverAll(cluster).connectors()).contains("long");
 
             assertThat(Backups.take(cluster, "small", 1)).isEqualTo("1");
+            cluster.awaitStatus(status -> status.unavailable() == 0);
+        }
+    }
+
+    @Test
+    void aCopyThatIsRecoveredAloneWaitsForItsLeadersSnapshotNoLonger() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            fillWithoutC(cluster);
+            try (var gate = new ChunkGate(cluster, "c1")) {
+                gate.hold(_ -> true);
+                cluster.start("c1");
+                gate.awaitWrite();
+                cluster.crash("a1", "b1");
+            }
+            cluster.awaitStatus(status -> status.unavailable() > status.shards().size());
+
+            await(() -> Backups.recoverAll(cluster), _ -> true);
+
+            assertThat(cluster.awaitStatus(status -> status.unavailable() == 0).shards())
+                    .allMatch(shard -> "c1".equals(shard.leader()));
         }
     }
 

@@ -116,6 +116,11 @@ final class ChunkRepair {
         return unoffered;
     }
 
+    /** The shard goes on from what its survivors have, which may end before that snapshot. */
+    void forgetSnapshot() {
+        gatheringIndex = 0;
+    }
+
     /** See {@link dev.tidelock.replication.StateMachine#gather}. */
     CompletableFuture<Boolean> gather(List<HashCode> wanted, long index) {
         gatheringIndex = index;

@@ -52,6 +52,7 @@ public final class Regrouping {
             Copy copy = copies.require(force.shard());
             copy.noteFork();
             Waiting.result(copy.group().forceMembers(force.survivors()));
+            copy.repair().forgetSnapshot();
             return true;
         });
     }
