@@ -22,6 +22,6 @@ A forwarder answers `unknown` 750 ms after the timeout. That used to withdraw th
 
 **What the 300 ms still decide.** Only whether a queued request hears `refused` or `unknown`, and both are true.
 
-**Left.** If a region is never idle, and one question about it is too long for a turn, a request without partners hears `unknown` until it is idle.
+A question that is too long for a turn is [answered on another thread](unseen-is-not-absent.md#only-with-proof).
 
 **Tests.** `LatePartnersTest` and `FairTurnsTest`. `BackPressureTest`'s take has its 2 s again.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which steps some fragments could take if certain ends were ready, with any item or content. The negotiation asks it whose
- * a step is, and what a request lacks. It changes nothing, and only progress rests on its answers. Ends are numbered as in an
+ * a step is, and what a request lacks. It changes nothing, and only progress and timeouts rest on its answers. Ends are numbered as in an
  * {@link Automaton}.
  */
 public final class Prospects {
@@ -28,6 +28,19 @@ public final class Prospects {
     /** It crosses the border if it has flow on a cut wire of the first fragment. */
     public record Candidate(List<Integer> ends, boolean crossesBorder) {}
 
+    /** What a search with no shortcut says of the request at an end. Only the first two prove that it has no step. */
+    public sealed interface Chance {
+        record NoCandidate() implements Chance {}
+
+        /** Each of its candidates has a rival. */
+        record RuledOut() implements Chance {}
+
+        record Found(Candidate step) implements Chance {}
+
+        /** The search ran past its limit. */
+        record Undecided() implements Chance {}
+    }
+
     private final Circuit circuit;
     private final Effort effort = new Effort();
     private final Supposition supposition = new Supposition();
@@ -36,6 +49,9 @@ public final class Prospects {
     private final Sieves sieves;
     private final List<Integer> gates;
     private @Nullable Judge judge;
+
+    /** Whether a search for the last question, or for a rival, ran past its limit. */
+    private boolean gaveUp;
 
     public Prospects(List<Fragment> fragments) {
         circuit = new Circuit(new Wiring(fragments, true));
@@ -79,6 +95,23 @@ public final class Prospects {
         return find(through, Judge.Leniency.REASONS, wanted);
     }
 
+    /** It may throw {@link Patience.RanOut}. */
+    public Chance chance(int end) {
+        Optional<Candidate> found = find(end, null, _ -> true, Integer.MAX_VALUE);
+        if (found.isEmpty()) {
+            return gaveUp ? new Chance.Undecided() : new Chance.NoCandidate();
+        }
+        if (hasRivals()) {
+            found = find(end, Judge.Leniency.REASONS, _ -> true, Integer.MAX_VALUE);
+        }
+        return found.<Chance>map(Chance.Found::new).orElse(gaveUp ? new Chance.Undecided() : new Chance.RuledOut());
+    }
+
+    /** Whether one candidate may rule out another. */
+    public boolean hasRivals() {
+        return gates.stream().anyMatch(gate -> !circuit.isBorder(gate));
+    }
+
     /** Such a step that has no rival at all. An automaton that sees only part of its region looks for no other. */
     public Optional<Candidate> unrivalledStep(int through, Predicate<Candidate> wanted) {
         return find(through, Judge.Leniency.NONE, wanted);
@@ -114,12 +147,19 @@ public final class Prospects {
     }
 
     private Optional<Candidate> find(int through, Judge.@Nullable Leniency judged, Predicate<Candidate> wanted) {
+        return find(through, judged, wanted, MOST_UNFIT);
+    }
+
+    private Optional<Candidate> find(
+            int through, Judge.@Nullable Leniency judged, Predicate<Candidate> wanted, int mostUnfit) {
+        gaveUp = false;
         try {
             int unfit = 0;
-            for (boolean begun = begin(through); begun && unfit < MOST_UNFIT && search.solve(); ) {
+            for (boolean begun = begin(through); begun && unfit < mostUnfit && !gaveUp && search.solve(); ) {
                 int flaw = flaw(judged);
                 if (flaw != Circuit.NONE) {
                     unfit++;
+                    gaveUp = judge != null && judge.rivals.gaveUp();
                     search.rejectWithChoices(search.colouring.atomCause[flaw]);
                     continue;
                 }
@@ -129,6 +169,7 @@ public final class Prospects {
                 }
                 search.reject();
             }
+            gaveUp |= search.gaveUp();
             return Optional.empty();
         } finally {
             // The colourings would keep items alive.

@@ -77,6 +77,9 @@ public final class BufferEnd extends OwnEnd {
     @Nullable
     AgeWatch ageWatch;
 
+    /** Null until a verdict has had to wait for them. */
+    private @Nullable FarUses farUses;
+
     /** Null while it is empty. */
     private @Nullable Growth growth;
 
@@ -124,7 +127,7 @@ public final class BufferEnd extends OwnEnd {
         return twin;
     }
 
-    @Override
+    /** Whether it is half of a buffer that is split between two shards. */
     public boolean isSplit() {
         return half != null;
     }
@@ -192,7 +195,14 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public int comingGroupRoom(Value item) {
-        return coupling != null && coupling.isCrowded() ? Ends.AMPLE : groupRoom(item);
+        return coupling != null
+                        && (coupling.isCrowded()
+                                || Arrays.stream(affecting)
+                                        .anyMatch(other -> other.kind().source()
+                                                && other.isUsedFromAfar()
+                                                && other.isDecidedSoon()))
+                ? Ends.AMPLE
+                : groupRoom(item);
     }
 
     @Override
@@ -265,7 +275,39 @@ public final class BufferEnd extends OwnEnd {
     @Override
     public boolean mayHaveUnseen(long ticket) {
         return super.mayHaveUnseen(ticket)
-                || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)));
+                || (half != null && !hasSupply() && (doubtsCredit() || half.questions.mayLackSince(ticket)))
+                || (!hasSupply() && Arrays.stream(affecting).anyMatch(other -> other.mayHaveBeenUsedBy(ticket)));
+    }
+
+    /** See {@link FarUses}. */
+    boolean mayHaveBeenUsedBy(long ticket) {
+        if (!isUsedFromAfar()) {
+            return false;
+        }
+        if (farUses == null) {
+            farUses = new FarUses(this, this::noteFarUsesOver);
+        }
+        return farUses.mayPrecede(ticket);
+    }
+
+    private boolean isUsedFromAfar() {
+        return uses > 0 && !region.part.self.equals(owner);
+    }
+
+    private boolean isAffectedFromAfar() {
+        for (BufferEnd other : affecting) {
+            if (other.isUsedFromAfar()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void noteFarUsesOver() {
+        Arrays.stream(affected).forEach(BufferEnd::changed);
+        if (half != null) {
+            half.questions.answerIfDue();
+        }
     }
 
     private boolean doubtsCredit() {
@@ -274,7 +316,11 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isUnsettled() {
-        return awaitsDisk() || isBlockedBriefly() || (half != null && !hasSupply());
+        return awaitsDisk()
+                || isBlockedBriefly()
+                || (half != null && !hasSupply())
+                || ((!hasSupply() || isJoinInput()) && isAffectedFromAfar())
+                || ((definition.lossy() || region.needsReasons) && !isKnown());
     }
 
     @Override
@@ -545,6 +591,9 @@ public final class BufferEnd extends OwnEnd {
     public void release(Hold hold, boolean happened) {
         expect(hold, -1);
         super.release(hold, happened);
+        if (farUses != null && hold.role() == Hold.Role.USE) {
+            farUses.released(hold.steps());
+        }
     }
 
     private void expect(Hold hold, int change) {

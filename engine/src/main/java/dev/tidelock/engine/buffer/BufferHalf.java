@@ -58,6 +58,10 @@ abstract sealed class BufferHalf {
     /** Has the other half told of the {@link #questions} as they stand. */
     abstract void speak();
 
+    void answer() {
+        speak();
+    }
+
     /** Whether the last answer named items that have not come. */
     boolean lacksAnnounced() {
         return false;
@@ -209,14 +213,15 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Credit credit) {
-            long heardBefore = questions.heard();
             var _ = questions.hear(credit.getQuestion(), credit.hasAnswer(), credit.getAnswer());
-            boolean isAsked = questions.heard() != heardBefore;
-            writtenWhenAsked = isAsked ? end.store.items().end() : writtenWhenAsked;
             takeIn(credit);
-            if (isAsked) {
-                speak();
-            }
+            questions.answerIfDue();
+        }
+
+        @Override
+        void answer() {
+            writtenWhenAsked = end.store.items().end();
+            speak();
         }
 
         private void takeIn(Messages.Credit credit) {
@@ -397,6 +402,7 @@ abstract sealed class BufferHalf {
             if (questions.hear(message.getQuestion(), message.hasAnswer(), message.getAnswer())) {
                 announced = message.getWritten();
             }
+            questions.answerIfDue();
             long index = message.getFirst();
             if (message.getItemsCount() == 0
                     && index > Math.max(0, end.store.items().end())) {

@@ -28,6 +28,10 @@ final class Questions {
     private long answered = NONE;
     private long heard = NONE;
 
+    // The other half's latest question, and when it came.
+    private long received = NONE;
+    private long receivedTicket;
+
     private Timers.@Nullable Timer patience;
     private boolean late;
 
@@ -39,7 +43,7 @@ final class Questions {
         return open;
     }
 
-    /** The other half's latest. */
+    /** The other half's latest that this one can answer. */
     long heard() {
         return heard;
     }
@@ -63,7 +67,10 @@ final class Questions {
     /** Takes in a message's fields. Returns whether they answer the open question. */
     boolean hear(long question, boolean hasAnswer, long answer) {
         boolean isAnswer = open != NONE && answer == open;
-        heard = question == NONE ? heard : question;
+        if (question != NONE && question != received) {
+            received = question;
+            receivedTicket = half.context.ticket();
+        }
         peer = hasAnswer ? Peer.ANSWERS : Peer.DEAF;
         if (isAnswer || (open != NONE && !hasAnswer)) {
             answered = open;
@@ -72,6 +79,14 @@ final class Questions {
             half.end.changed();
         }
         return isAnswer;
+    }
+
+    /** The answer must cover every step that may have been acknowledged when the question came. */
+    void answerIfDue() {
+        if (heard != received && !half.end.mayHaveBeenUsedBy(receivedTicket)) {
+            heard = received;
+            half.answer();
+        }
     }
 
     /** The other half may have another leader, or none. What it has announced may be lost. */

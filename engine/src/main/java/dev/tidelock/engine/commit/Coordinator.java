@@ -362,11 +362,6 @@ public final class Coordinator {
         round.decided = true;
         if (round.mayRelyOnAbsence && round.predecessors.stream().noneMatch(Round::isCutShort)) {
             retrying = round.prefix == 0;
-            if (round.isCutShort()) {
-                topology.noteSpoilt(round.holds.stream()
-                        .filter(hold -> hold.step() >= round.prefix)
-                        .toList());
-            }
         }
         if (!round.reservesRoom) {
             round.countUnreserved(-1);

@@ -1,6 +1,5 @@
 package dev.tidelock.engine.commit;
 
-import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import java.util.List;
@@ -17,9 +16,6 @@ public interface Topology {
 
     /** The coordinator's last round has been acknowledged. */
     void noteSettled();
-
-    /** A round that relied on absences has fallen short, and not through one before it. These holds came to nothing. */
-    void noteSpoilt(List<Hold> holds);
 
     /** Whether one of this fragment's ends has been lent to a higher fragment than that coordinator. */
     boolean isRevoked(LiveEnd end, int coordinator);

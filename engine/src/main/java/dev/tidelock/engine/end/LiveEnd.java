@@ -290,9 +290,9 @@ public abstract class LiveEnd {
         return awaitsItems() && !hasSupply();
     }
 
-    /** Whether it is half of a buffer that is split between two shards. */
-    public boolean isSplit() {
-        return false;
+    /** Whether its home can be asked if it {@link #mayHaveUnseen}. No client is told that a request has arrived, so ports need not be. */
+    public boolean answersQuestions() {
+        return !kind().port();
     }
 
     public boolean isAlwaysSupplied() {

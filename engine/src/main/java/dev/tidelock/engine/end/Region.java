@@ -45,6 +45,9 @@ public abstract class Region {
     /** Whether its puts may be on their way into a buffer or a cell. */
     public final boolean mayStoreItems;
 
+    /** Whether a step may rely on what its ends lack. */
+    public final boolean needsReasons;
+
     /** Its ends of buffers that have been long enough to use the disk. */
     public final List<OwnEnd> pagedEnds = new ArrayList<>(0);
 
@@ -74,6 +77,9 @@ public abstract class Region {
         this.hasRivalReaders = !fragment.cuts().isEmpty()
                 || (hasSeveral(fragment, End.Kind.TAKE)
                         && !fragment.atoms().stream().allMatch(Region::onlyPassesOn));
+        this.needsReasons = fragment.atoms().stream()
+                .map(Fragment.Atom::primitive)
+                .anyMatch(atom -> atom instanceof Primitive.Lossy || atom instanceof Primitive.PriorityMerger);
         this.run = new Chore(part.firing, this::runAndTell);
         this.readsItems = fragment.atoms().stream()
                 .map(Fragment.Atom::primitive)

@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.engine.commit.Coordinator;
+import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Fold;
-import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Value;
@@ -21,20 +22,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the verdicts on requests that have timed out. The holder of a port dismisses one when no step could serve it, whoever holds
- * the step's other ends. If its steps are only ruled out by rivals, the root does so, since no other fragment may see them all.
- * Either way no round that is planned later counts on it, so none falls short.
+ * Gives the verdicts on requests that have timed out. The root dismisses one when no step could serve it, whoever holds the step's ends,
+ * since no other fragment sees them all. Only a take behind a lossy is left to the holder of its port, whose rounds may bind it.
  */
 final class Closings {
-    /** Besides one for each absence, since each try may meet a request at one more port. */
-    private static final int MOST_SPOILT_TRIES = 2;
+    /** An end that is blocked or uncertain is waited for so long. After that it counts as in doubt, for which promise 4 allows a refusal. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** It is about the request at that index, as of when its port was held here or not. */
+    private record Answer(View view, long index, boolean holds, Prospects.Chance chance) {}
 
     /** A lane's first closing request. */
     private static final class Closing {
@@ -44,6 +46,8 @@ final class Closings {
         /** When it was heard of. */
         final long ticket;
 
+        final long heardNanos;
+
         // What a split buffer had at this ticket holds for the requests below this index, which were closing by then.
         long askedTicket;
         long askedLimit = Long.MIN_VALUE;
@@ -51,13 +55,26 @@ final class Closings {
         /** The count of the port's past reasons at which the rounds that it came against are over. */
         final int reasons;
 
-        int spoiltTries;
-        boolean isGivenUp;
+        /** A rival had ruled its steps out, after another had gone first. */
+        boolean isOutranked;
+
+        /** Its question is too long for a turn. */
+        boolean isCostly;
+
+        // Another thread was last asked after this pass of the planner, about the request at this index.
+        long askedPass = -1;
+        long askedIndex;
+
+        /** From another thread, and yet to be used. */
+        @Nullable
+        Answer answer;
 
         Closing(Lane lane) {
             position = lane.position();
             question = lane.question();
             ticket = lane.end.region.context.ticket();
+            askedTicket = ticket;
+            heardNanos = lane.end.region.context.nowNanos;
             reasons = lane.end.pastReasons + lane.end.reasons;
         }
     }
@@ -73,12 +90,25 @@ final class Closings {
     private final SequencedMap<Lane, Closing> closing = new LinkedHashMap<>(0);
     private final Set<Lane> untold = new LinkedHashSet<>(0);
 
+    private final LostFragments lost;
+    private final Chore judgeLater;
+
+    /** The one question that another thread is answering. */
+    private @Nullable Aside<Prospects.Chance> aside;
+
+    private @Nullable Closing askedAside;
+
+    /** Counts the passes of the planner, each of which may outdate an answer. */
+    private long passes;
+
     Closings(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
         this.coordinator = negotiation.commit.coordinator;
         this.judge = new Chore(region.context.sweeping::add, this::judge);
         this.tellHomes = new Chore(region.context.closing::add, this::tellHomes);
+        this.lost = new LostFragments(negotiation);
+        this.judgeLater = new Chore(region.context.timers.afterMillis(100), judge::schedule);
     }
 
     /** The lane is closing. If it has had a verdict, its request may have been repeated since, and has it again. */
@@ -105,7 +135,12 @@ final class Closings {
         }
     }
 
+    void noteNewPath() {
+        lost.noteNewPath();
+    }
+
     void notePieces() {
+        lost.notePieces();
         closing.keySet().removeIf(lane -> !lane.end.piece.isOwn());
         negotiation
                 .subtree
@@ -116,37 +151,45 @@ final class Closings {
     }
 
     /**
-     * A round that relied on absences has fallen short, with these holds. If the requests that spoil it are served, as high puts are,
-     * that can go on for ever. So a closing request has only a few such tries.
+     * To be called before steps are planned. Rivals that come in a stream are served as they come, so only now can one be seen to rule a
+     * request out. A round may hold that request, which is then dismissed if the round falls short.
      */
-    void noteSpoilt(List<Hold> holds) {
-        long absences = holds.stream()
-                .filter(hold -> hold.role() == Hold.Role.REASON)
-                .map(Hold::end)
-                .distinct()
-                .count();
-        holds.stream()
-                .map(Hold::lane)
-                .filter(Objects::nonNull)
-                .distinct()
-                .filter(lane -> lane.isClosing() && lane.end.viewIndex >= 0)
-                .forEach(lane -> {
-                    add(lane);
-                    Closing request = requireNonNull(closing.get(lane));
-                    request.isGivenUp |= ++request.spoiltTries >= MOST_SPOILT_TRIES + absences;
-                });
+    void beginPass() {
+        passes++;
+        if (closing.isEmpty()
+                || !isRoot()
+                || !negotiation.view().scope.prospects().hasRivals()
+                || lost.mayHaveSteps()) {
+            return;
+        }
+        View view = negotiation.view();
+        Patience limit = new WorkLimit(view);
+        try {
+            new LinkedHashMap<>(closing).forEach((lane, request) -> {
+                if (lane.isClosing() && request.position == lane.position() && lane.end.viewIndex >= 0) {
+                    request.isOutranked = request.isOutranked || isOutranked(view, lane, request, limit);
+                    if (request.isOutranked
+                            && isUndecided(lane)
+                            && !awaitsRound(lane, request, coordinator.isRetrying())) {
+                        dismiss(lane, lane.position() + 1);
+                    }
+                }
+            });
+        } catch (Patience.RanOut _) {
+            // The others wait on, as they do while they have a step.
+        }
     }
 
-    /** To be called before steps are planned. */
-    void beginPass() {
-        if (!closing.isEmpty()) {
-            closing.entrySet().stream()
-                    .filter(entry -> entry.getValue().isGivenUp && entry.getValue().position == entry.getKey().cursor)
-                    .map(Map.Entry::getKey)
-                    .filter(Closings::isUndecided)
-                    .toList()
-                    .forEach(lane -> dismiss(lane, lane.closingLimit()));
-        }
+    private boolean isOutranked(View view, Lane lane, Closing request, Patience limit) {
+        return !request.isCostly
+                && !lane.isPooled()
+                && !lane.end.definition.lossy()
+                && lane.position() < lane.limit()
+                && view.ends()
+                        .anyMatch(end ->
+                                end.kind().source() && end.servedTicket > request.ticket && !end.equals(lane.end))
+                && question(view, lane, request, lane.position()).answer(view.scope.prospects(), limit)
+                        instanceof Prospects.Chance.RuledOut;
     }
 
     /** To be called after steps are planned. */
@@ -158,25 +201,36 @@ final class Closings {
 
     private void judge() {
         closing.keySet().removeIf(lane -> !lane.isClosing());
+        if (aside != null && !closing.containsValue(askedAside)) {
+            aside.cancel();
+        }
         if (!closing.isEmpty() && negotiation.isPlanning()) {
-            judgeAll(negotiation.view());
+            boolean isMending = lost.mayHaveSteps();
+            if (!isMending) {
+                judgeAll(negotiation.view());
+            }
+            if (isMending
+                    || closing.entrySet().stream()
+                            .anyMatch(entry -> isUndecided(entry.getKey()) && isPatient(entry.getValue()))) {
+                judgeLater.schedule();
+            }
         }
         if (!untold.isEmpty()) {
             tellHomes.schedule();
         }
     }
 
-    /** Those that must wait on go to the back, so that each has its turn if there is no time for all. */
+    /** Those that have had their question go to the back, so that each has its turn if there is no time for all. */
     private void judgeAll(View view) {
-        Patience limit = new WorkLimit(view);
+        WorkLimit limit = new WorkLimit(view);
         boolean retrying = coordinator.isRetrying();
-        boolean first = true;
-        boolean dismissed = false;
         for (Lane lane : List.copyOf(closing.keySet())) {
-            Closing request = requireNonNull(closing.remove(lane));
-            closing.put(lane, request);
+            Closing request = requireNonNull(closing.get(lane));
             if (!isUndecided(lane) || awaitsRound(lane, request, retrying)) {
                 continue;
+            }
+            if (!request.isCostly || request.answer != null) {
+                closing.putLast(lane, request);
             }
             long past = lane.cursor;
             if (request.askedLimit <= past) {
@@ -184,24 +238,20 @@ final class Closings {
                 request.askedLimit = lane.closingLimit();
             }
             long closingLimit = Math.min(request.askedLimit, lane.closingLimit());
+            boolean hadWholeTurn = limit.isUntouched();
             try {
-                while (past < Math.min(closingLimit, lane.limit()) && hasNoStep(view, lane, past, limit)) {
+                while (past < Math.min(closingLimit, lane.limit()) && hasNoStep(view, lane, request, past, limit)) {
                     past = lane.end.kind().source() ? past + 1 : closingLimit;
+                    hadWholeTurn = limit.isUntouched();
                 }
             } catch (Patience.RanOut _) {
-                // If one search is too long for a turn, the planner's must do.
-                boolean hopeless = first && lane.end.custody == Custody.HERE && view.attempts.isAtRest();
-                dismissed |= dismiss(lane, Math.max(past, lane.cursor + (hopeless ? 1 : 0)));
-                if (!first) {
-                    closing.putFirst(lane, request);
-                }
-                if (dismissed || (!first && view.attempts.isAtRest())) {
-                    region.schedule();
-                }
+                request.isCostly = hadWholeTurn;
+                closing.putFirst(lane, request);
+                dismiss(lane, past);
+                region.schedule();
                 return;
             }
-            dismissed |= dismiss(lane, past);
-            first = false;
+            dismiss(lane, past);
         }
     }
 
@@ -217,10 +267,10 @@ final class Closings {
                 || (retrying && port.pastReasons + port.reasons != 0);
     }
 
-    private boolean hasNoStep(View view, Lane lane, long index, Patience limit) {
+    /** The one test by which a request is dismissed for lack of a step. It holds only on the word of a search that has finished. */
+    private boolean hasNoStep(View view, Lane lane, Closing request, long index, Patience limit) {
         LiveEnd port = lane.end;
         boolean holds = port.custody == Custody.HERE;
-        boolean isRoot = negotiation.tree.parent() == Tree.NO_PARENT;
         boolean lossy = port.definition.lossy();
         if (lossy && (!holds || port.uses > 0 || view.attempts.isAttempted(port.viewIndex))) {
             // Its home binds the takes, so any step that is under way may serve this one.
@@ -230,23 +280,93 @@ final class Closings {
             // Each of its steps crosses its wire, so none can be decided here.
             return holds;
         }
-        if (!holds && !isRoot) {
+        if (!lossy && !isRoot()) {
             return false;
         }
-        long heardTicket = requireNonNull(closing.get(lane)).ticket;
-        long askedTicket = requireNonNull(closing.get(lane)).askedTicket;
+        Question question = question(view, lane, request, index);
+        Prospects.Chance chance = request.isCostly
+                ? answerAside(view, request, index, question)
+                : question.answer(view.scope.prospects(), limit);
+        if (!(chance instanceof Prospects.Chance.NoCandidate)) {
+            for (LiveEnd end : view.bufferEnds) {
+                // All are asked at once, or each of a merger's would take a round trip of its own.
+                var _ = isAboutToOffer(end, request.askedTicket);
+            }
+        }
+        return switch (chance) {
+            case Prospects.Chance.NoCandidate _ -> true;
+            case Prospects.Chance.RuledOut _ -> !view.attempts.isAttempted(port.viewIndex);
+            case Prospects.Chance.Found(Prospects.Candidate step) ->
+                index == lane.cursor && isPassedOver(view, request, step, question);
+            case Prospects.Chance.Undecided _ -> false;
+        };
+    }
+
+    /** Whether the planner has seen all that the question did, and still found no step, as when this one is too large. */
+    private boolean isPassedOver(View view, Closing request, Prospects.Candidate step, Question question) {
+        boolean hasRivals = view.scope.prospects().hasRivals();
+        return view.attempts.isAtRest()
+                && coordinator.isIdle()
+                && step.ends().stream()
+                        .allMatch(end -> view.holds(view.end(end))
+                                && !question.expected().test(end))
+                && view.ends().noneMatch(end -> awaitsRelease(end) || (hasRivals && mayBecomeAReason(end, request)));
+    }
+
+    private boolean mayBecomeAReason(LiveEnd end, Closing request) {
+        return awaitsItems(end) || (isPatient(request) && isInFlux(end));
+    }
+
+    /** Undecided until another thread has answered. What it saw was there after the timeout, so its word stands however late it comes. */
+    private Prospects.Chance answerAside(View view, Closing request, long index, Question question) {
+        Answer answer = request.answer;
+        request.answer = null;
+        LiveEnd port = view.end(question.port());
+        boolean holds = port.custody == Custody.HERE;
+        if (answer != null && answer.view().equals(view) && answer.index() == index && answer.holds() == holds) {
+            if (request.askedPass != passes) {
+                judge.schedule();
+            }
+            return answer.chance();
+        }
+        if (aside == null && (answer != null || request.askedPass != passes || request.askedIndex != index)) {
+            request.askedPass = passes;
+            request.askedIndex = index;
+            Question copy = question.copy(view);
+            askedAside = request;
+            aside = new Aside<>(patience -> copy.answer(new Prospects(view.scope.fragments), patience), chance -> {
+                aside = null;
+                askedAside = null;
+                request.answer = chance == null ? null : new Answer(view, index, holds, chance);
+                judge.schedule();
+            });
+            aside.start(region);
+        }
+        return new Prospects.Chance.Undecided();
+    }
+
+    private boolean isRoot() {
+        return negotiation.tree.parent() == Tree.NO_PARENT;
+    }
+
+    private Question question(View view, Lane lane, Closing request, long index) {
+        LiveEnd port = lane.end;
+        long heardTicket = request.ticket;
+        long askedTicket = request.askedTicket;
+        boolean isPatient = isPatient(request);
         Outlook outlook = new Outlook(view) {
             // It is then supposed to have any item.
             @Override
             public boolean ready(int end) {
-                return super.ready(end)
-                        && (end == port.viewIndex || !view.end(end).mayHaveUnseen(askedTicket));
+                return super.ready(end) && (end == port.viewIndex || !mayHaveUnseen(view.end(end), askedTicket));
             }
 
             // A rival's next item is worth waiting for, unless its backlog has gone first once already.
             @Override
             public boolean certain(int end) {
-                return awaitsItems(view.end(end)) ? view.end(end).servedTicket < heardTicket : super.certain(end);
+                return awaitsItems(view.end(end))
+                        ? view.end(end).servedTicket < heardTicket
+                        : super.certain(end) || (isPatient && isInFlux(view.end(end)));
             }
 
             @Override
@@ -261,38 +381,39 @@ final class Closings {
                 return choice == 0 ? lane.item(index) : null;
             }
         };
-        IntPredicate expected =
-                end -> isAboutToOffer(view.end(end), askedTicket) || view.waits.isExpectedBack(end, heardTicket);
-        Prospects prospects = view.scope.prospects().given(outlook, expected, limit);
-        if (prospects.candidate(port.viewIndex, _ -> true).isEmpty()) {
-            return holds;
-        }
-        for (LiveEnd half : view.halves) {
-            // All are asked at once, or each of a merger's would take a round trip of its own.
-            var _ = half.isSplit() && isAboutToOffer(half, askedTicket);
-        }
-        Optional<Prospects.Candidate> step = prospects.step(port.viewIndex, _ -> true);
-        if (step.isEmpty()) {
-            return (isRoot || lossy) && !view.attempts.isAttempted(port.viewIndex);
-        }
-        // The planner has seen this very step and passed it over, perhaps as too large.
-        return index == lane.cursor
-                && view.attempts.isAtRest()
-                && coordinator.isIdle()
-                && view.ends().noneMatch(end -> end.servedTicket < heardTicket && awaitsRelease(end))
-                && step.get().ends().stream().allMatch(end -> view.holds(view.end(end)) && !expected.test(end));
+        return new Question(
+                port.viewIndex,
+                outlook,
+                end -> isAboutToOffer(view.end(end), askedTicket)
+                        || view.waits.isExpectedBack(end, heardTicket)
+                        || (isPatient
+                                && isInFlux(view.end(end))
+                                && view.end(end).isOutOfService()
+                                && view.end(end).hasSupply()));
     }
 
-    /** The planner cannot rely on it until it hears that the last round has let go. Only rounds from before a timeout are waited for. */
+    private boolean isPatient(Closing request) {
+        return region.context.nowNanos - request.heardNanos < PATIENCE_NANOS;
+    }
+
+    /** Whether it is blocked or uncertain, and no coordinator that is out of reach is known to be the cause. */
+    private boolean isInFlux(LiveEnd end) {
+        Chain owner = end.knownOwner();
+        return (end.isOutOfService() || !end.isCertain()) && (owner == null || region.reaches(owner.shard()));
+    }
+
+    /** The planner cannot rely on it until it hears that the last round has let go. */
     private static boolean awaitsRelease(LiveEnd end) {
         return end.knownOwner() != null && !end.isCertain() && Outlook.isInService(end);
     }
 
     /** What a round that fell short has held will be offered again, and so will items that are on their way. */
     private boolean isAboutToOffer(LiveEnd end, long ticket) {
-        return end.broken
-                || (Outlook.isInService(end)
-                        && (end.mayHaveUnseen(ticket) || negotiation.farQuestions.mayHaveUnseen(end, ticket)));
+        return end.broken || (Outlook.isInService(end) && mayHaveUnseen(end, ticket));
+    }
+
+    private boolean mayHaveUnseen(LiveEnd end, long ticket) {
+        return end.mayHaveUnseen(ticket) || negotiation.farQuestions.mayHaveUnseen(end, ticket);
     }
 
     private static boolean awaitsItems(LiveEnd end) {
@@ -308,9 +429,9 @@ final class Closings {
                         : lane.cursor == Math.max(lane.position(), lane.dismissedLimit()));
     }
 
-    private boolean dismiss(Lane lane, long limit) {
+    private void dismiss(Lane lane, long limit) {
         if (limit <= lane.cursor) {
-            return false;
+            return;
         }
         if (!lane.end.piece.isOwn()) {
             untold.add(lane);
@@ -318,7 +439,6 @@ final class Closings {
         }
         lane.dismiss(lane.isPooled() && lane.end.piece.isOwn() ? lane.question() : limit);
         lane.end.changed();
-        return true;
     }
 
     private void tellHomes() {

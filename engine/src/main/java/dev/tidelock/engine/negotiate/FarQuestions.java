@@ -1,16 +1,18 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.model.End;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets {@link Closings} ask a split buffer's half in a lower fragment whether something is on its way there. The question goes the way
+ * Lets {@link Closings} ask a buffer or cell in a lower fragment whether something is on its way there. The question goes the way
  * of loans, and the answer rides on the end's offer, so it never overtakes the item.
  */
 final class FarQuestions {
@@ -32,14 +34,21 @@ final class FarQuestions {
 
     /** As {@link LiveEnd#mayHaveUnseen}. The end's home is asked if need be. */
     boolean mayHaveUnseen(LiveEnd end, long ticket) {
-        if (!(end instanceof MirrorEnd half) || !half.isSplit() || half.hasSupply() || half.answered >= ticket) {
+        if (!(end instanceof MirrorEnd mirror)
+                || !mirror.answersQuestions()
+                || !mayBeOutdated(mirror)
+                || mirror.answered >= ticket) {
             return false;
         }
-        if (half.asked == half.answered) {
-            half.asked = region.context.ticket();
-            ask(half, half.asked);
+        if (mirror.asked == mirror.answered) {
+            mirror.asked = region.context.ticket();
+            ask(mirror, mirror.asked);
         }
         return true;
+    }
+
+    private static boolean mayBeOutdated(MirrorEnd mirror) {
+        return mirror.kind() == End.Kind.CELL ? mirror.custody != Custody.HERE : !mirror.hasSupply();
     }
 
     void receive(int asker, Messages.Loans loans) {
@@ -52,8 +61,11 @@ final class FarQuestions {
 
     /** For the end's offer. Another half that does not answer counts as out of reach. */
     Map<Integer, Long> answers(LiveEnd end) {
-        if (end instanceof MirrorEnd half) {
-            return half.answers;
+        if (end instanceof MirrorEnd mirror) {
+            return mirror.answers;
+        }
+        if (!heard.containsKey(end)) {
+            return end.offeredAnswers;
         }
         Map<Integer, Long> answers = new TreeMap<>(end.offeredAnswers);
         heard.getOrDefault(end, Map.of()).forEach((asker, question) -> {
@@ -65,18 +77,18 @@ final class FarQuestions {
         return answers;
     }
 
-    private void ask(MirrorEnd half, long number) {
-        if (half.answered < number
+    private void ask(MirrorEnd mirror, long number) {
+        if (mirror.answered < number
                 && region.part.isAlive()
-                && half.piece.equals(negotiation.piece(half.piece.shard()))) {
+                && mirror.piece.equals(negotiation.piece(mirror.piece.shard()))) {
             negotiation.forward(Messages.Loans.newBuilder()
-                    .addAllRoute(half.piece.route)
-                    .putQuestions(half.index, number)
+                    .addAllRoute(mirror.piece.route)
+                    .putQuestions(mirror.index, number)
                     .build());
-            region.context.timers.after(REPEAT_NANOS, () -> ask(half, number));
-        } else if (half.asked == number) {
+            region.context.timers.after(REPEAT_NANOS, () -> ask(mirror, number));
+        } else if (mirror.asked == number) {
             // The mirror may be chosen again.
-            half.asked = half.answered;
+            mirror.asked = mirror.answered;
         }
     }
 }

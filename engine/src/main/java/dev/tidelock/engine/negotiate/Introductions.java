@@ -92,7 +92,7 @@ final class Introductions {
     }
 
     /** Whether it is known to be above this fragment, below it, or down. */
-    private boolean isPlaced(int neighbour) {
+    boolean isPlaced(int neighbour) {
         return negotiation.path().contains(neighbour)
                 || negotiation.piece(neighbour) != null
                 || region.context.links.isSilent(region.part.partLocations.shardOf(neighbour));

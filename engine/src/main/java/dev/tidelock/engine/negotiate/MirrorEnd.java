@@ -35,7 +35,7 @@ final class MirrorEnd extends LiveEnd {
      */
     private boolean heldFromBefore = true;
 
-    private boolean split;
+    private boolean answersQuestions;
 
     // Kept for far questions: the answers to all who ask, and this fragment's last question and last answer.
     Map<Integer, Long> answers = Map.of();
@@ -68,8 +68,8 @@ final class MirrorEnd extends LiveEnd {
         certain = offer.getCertain();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
-        split = offer.getHalf();
-        if (split) {
+        answersQuestions = offer.getHalf();
+        if (answersQuestions) {
             answers = offer.getAnswersMap();
             answered = offer.getAnswersOrDefault(region.own.shard(), 0) == asked ? asked : answered;
         }
@@ -157,8 +157,8 @@ final class MirrorEnd extends LiveEnd {
     }
 
     @Override
-    public boolean isSplit() {
-        return split;
+    public boolean answersQuestions() {
+        return answersQuestions;
     }
 
     @Override

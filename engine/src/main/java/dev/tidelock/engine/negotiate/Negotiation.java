@@ -3,7 +3,6 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.automaton.search.Automaton;
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.end.Aside;
-import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
@@ -68,6 +67,7 @@ public final class Negotiation {
 
     void noteNewPath() {
         lender.noteNewPath();
+        closings.noteNewPath();
         // A round that blocks the other end of a buffer may have gone out of reach.
         region.own.ends.stream().filter(end -> end.reasons > 0).forEach(LiveEnd::holdsChanged);
         region.schedule();
@@ -192,10 +192,6 @@ public final class Negotiation {
         if (view != null && view.scope.hasShared()) {
             region.schedule();
         }
-    }
-
-    public void noteSpoilt(List<Hold> holds) {
-        closings.noteSpoilt(holds);
     }
 
     public boolean seesOthers() {

@@ -202,7 +202,7 @@ final class Offers {
             hurry(Urgency.SOON);
         }
         end.offeredWanted = offer.getWanted();
-        if (end.isSplit()) {
+        if (end.answersQuestions()) {
             Map<Integer, Long> answers = negotiation.farQuestions.answers(end);
             if (!answers.equals(end.offeredAnswers)) {
                 hurry(Urgency.NOW);

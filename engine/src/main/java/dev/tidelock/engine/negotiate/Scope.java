@@ -31,7 +31,7 @@ final class Scope {
     private static final int MOST_CANDIDATES = 16;
 
     private final View view;
-    private final List<Fragment> fragments;
+    final List<Fragment> fragments;
 
     /** This fragment's ends come first in the view, and the prospects of those below lack them. */
     private final int ownEnds;

@@ -27,8 +27,7 @@ final class View implements Ends {
     final Survey survey;
     final Waits waits;
 
-    /** The ends that may be halves of split buffers. A mirror says so only with its first offer. */
-    final List<LiveEnd> halves;
+    final List<LiveEnd> bufferEnds;
 
     private final Negotiation negotiation;
     private final Chain self;
@@ -51,9 +50,8 @@ final class View implements Ends {
         }
         this.automaton =
                 Automaton.of(pieces.stream().map(piece -> piece.fragment).toList(), this);
-        this.halves = Arrays.stream(ends)
+        this.bufferEnds = Arrays.stream(ends)
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
-                .filter(end -> end.isSplit() || !end.piece.isOwn())
                 .toList();
         this.finder = new Finder(region, this);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);

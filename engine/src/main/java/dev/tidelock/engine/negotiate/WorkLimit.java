@@ -8,13 +8,19 @@ final class WorkLimit implements Patience {
     private static final long NANOS_PER_END = 4000;
 
     private long leftNanos;
+    private boolean untouched = true;
 
     WorkLimit(View view) {
         leftNanos = LEAST_NANOS + NANOS_PER_END * view.size();
     }
 
+    boolean isUntouched() {
+        return untouched;
+    }
+
     @Override
     public boolean runsOut(long aheadNanos) {
+        untouched = false;
         leftNanos -= aheadNanos;
         return leftNanos < 0;
     }

@@ -453,6 +453,7 @@ public final class ClientLane extends Lane {
             }
         }
         inherited = 0;
+        timeouts.noteFailedRound();
         super.rewind();
         sweep.schedule();
     }

@@ -36,6 +36,9 @@ final class Request {
     /** It has expired behind a request that could not be served, and is offered to no later partner. */
     boolean shelved;
 
+    /** How many rounds that held it have come to nothing since it expired. */
+    byte failedRounds;
+
     Expiry expiry = Expiry.CANCELLED;
 
     /** See {@link Waiting#countInReserve}. */
@@ -126,6 +129,7 @@ final class Request {
     void revive() {
         expired = false;
         shelved = false;
+        failedRounds = 0;
         expiredFor = List.of();
     }
 

@@ -30,6 +30,9 @@ final class Timeouts {
     /** By then, every forwarder that can reach a new leader has sent its requests there. */
     private static final long FOLLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A request that has a step is not refused, but rivals may spoil each round for it. */
+    private static final int MOST_FAILED_ROUNDS = 4;
+
     /** Restored takes that share their request and their timer. */
     private record Run(long timeoutNanos, Timers.Timer timer) {}
 
@@ -230,6 +233,13 @@ final class Timeouts {
         refuseClosing(lane.port.region.search());
     }
 
+    void noteFailedRound() {
+        Request first = lane.waiting.get(lane.position());
+        if (lane.isHeld() && first != null && first.awaitsVerdict()) {
+            first.failedRounds++;
+        }
+    }
+
     /** Settles the expired requests as far as their verdicts go. */
     void settleExpired() {
         if (isFirstExpired() || !queued.isEmpty()) {
@@ -254,6 +264,12 @@ final class Timeouts {
                 return;
             }
             boolean needsVerdict = first.awaitsVerdict() && lane.position() >= dismissedLimit;
+            if (needsVerdict && first.failedRounds >= MOST_FAILED_ROUNDS) {
+                first.sessions()
+                        .forEach(
+                                session -> giveUp(session, first, "it has a step, which other requests keep spoiling"));
+                return;
+            }
             if (needsVerdict && lane.isFree() && awaitsVerdict(search)) {
                 return;
             }

@@ -2,7 +2,6 @@ package dev.tidelock.engine.shard;
 
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.commit.Topology;
-import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
@@ -152,11 +151,6 @@ final class AssembledRegion extends Region implements Topology {
     @Override
     public void noteSettled() {
         negotiation().noteSettled();
-    }
-
-    @Override
-    public void noteSpoilt(List<Hold> holds) {
-        negotiation().noteSpoilt(holds);
     }
 
     @Override

@@ -129,6 +129,16 @@ final class Auditor {
         return settlements.get(new Seq(client, seq));
     }
 
+    /** How many committed steps have yet to be applied to the end. */
+    long unappliedUses(PartStore part, EndStore end) {
+        return part.prepared().stream()
+                .flatMap(share -> share.holds().stream()
+                        .filter(held -> held.step()
+                                < prefixes.getOrDefault(new Round(part.part().deployment(), share.round()), 0)))
+                .filter(held -> !held.reason() && held.use().end() == end.index())
+                .count();
+    }
+
     /** Completes or removes the operations whose clients never heard an outcome, as the logs say, unless they were sent with several values. */
     void settleUnknown(List<Call> history, long nowNanos) {
         Multimaps.index(history, call -> new Seq(call.client(), call.seq()))

@@ -34,7 +34,8 @@ final class Client {
     /** How many outcomes it leaves kept, which are read again when it resumes. */
     private final int hoard;
 
-    private final boolean impatient;
+    private boolean impatient;
+    private boolean polls;
     /** The operations without an outcome. */
     private final TreeSet<Long> unsettled = new TreeSet<>();
 
@@ -103,6 +104,19 @@ final class Client {
     void issue(int operations) {
         operationsLeft += operations;
         think();
+    }
+
+    /** From now on its requests have timeouts, of which half are 0. */
+    void poll() {
+        impatient = true;
+        polls = true;
+    }
+
+    /** Issues one operation with no time to think, if it polls and has none open. */
+    void pollNow() {
+        if (polls && main != null && unsettled.isEmpty()) {
+            send(main, newOperation());
+        }
     }
 
     /** Issues operations so densely that their rounds overlap. */
@@ -247,6 +261,7 @@ final class Client {
         highestSettled = Math.max(highestSettled, seq);
         if (unsettled.remove(seq)) {
             world.settled++;
+            world.onOutcome.run();
             think();
         }
     }
@@ -318,9 +333,13 @@ final class Client {
         }
     }
 
+    private long drawTimeoutNanos() {
+        return polls && random.nextBoolean() ? 0 : random.nextLong(2 * THINK_NANOS);
+    }
+
     private void send(Connection connection, long seq) {
         doneSent = Math.max(doneSent, unsettled.first() - 1 - hoard);
-        long timeoutNanos = impatient && world.timeoutsAllowed ? random.nextLong(2 * THINK_NANOS) : Session.NO_TIMEOUT;
+        long timeoutNanos = impatient && world.timeoutsAllowed ? drawTimeoutNanos() : Session.NO_TIMEOUT;
         deadlinesNanos.put(
                 seq, timeoutNanos == Session.NO_TIMEOUT ? Long.MAX_VALUE : world.clock.nanos() + timeoutNanos);
         connection.request(seq, items.get(seq), timeoutNanos, doneSent);

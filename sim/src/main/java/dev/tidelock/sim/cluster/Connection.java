@@ -95,6 +95,7 @@ final class Connection implements Caller {
         }
         ask(open -> {
             afterNextRecord(world.savedRequestOracle.arrived(this, client.port.name(), call, timeoutNanos));
+            world.refusalOracle.arrived(this, client.port.name(), call, timeoutNanos);
             open.done(done);
             if (item == null) {
                 open.takeAll(seq, 1, timeoutNanos);

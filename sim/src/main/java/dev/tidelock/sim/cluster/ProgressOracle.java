@@ -264,6 +264,30 @@ final class ProgressOracle {
             return ends.get(index).hasFirstContent();
         }
 
+        /** The number of a buffer's first item, or of its first free place. */
+        long position(int index) {
+            EndStore stored = ends.get(index);
+            return stored.end().kind().source()
+                    ? stored.items().start()
+                    : stored.items().end();
+        }
+
+        /** By the committed steps, the buffer has the items, or the places for any items, below this number. */
+        long limit(int index) {
+            EndStore stored = ends.get(index);
+            KeyedStore keyed = stored.keyed();
+            boolean reads = stored.end().kind().source();
+            if (keyed != null) {
+                return stored.items().end() + (reads ? 0 : (keyed.buffer.capacity() - keyed.held()) / keyed.inputs());
+            }
+            Buffer buffer = buffer(stored.end());
+            int shard = reads ? buffer.writerShard() : buffer.readerShard();
+            EndStore other = stored(shard, reads ? End.Kind.PUSH : End.Kind.POP, buffer.name())
+                    .orElseThrow();
+            return (reads ? other.items().end() : other.items().start() + buffer.capacity())
+                    + world.auditor.unappliedUses(Objects.requireNonNull(parts.get(shard)), other);
+        }
+
         /** How long a read of the end's first item has taken so far. */
         long readingNanos(int index) {
             EndStore pop = ends.get(index);

@@ -79,6 +79,7 @@ final class Shard {
     private void inspect(ByteString record) {
         world.auditor.apply(id, record);
         world.savedRequestOracle.review();
+        world.refusalOracle.review();
         witness.add(record);
     }
 

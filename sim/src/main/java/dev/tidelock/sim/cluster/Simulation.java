@@ -31,6 +31,7 @@ public final class Simulation {
     /** Promise 5 gives a part 2 s to run again. */
     private static final long SETTLE_NANOS = 2 * SECOND;
 
+    private static final int COSTLY_ITEM_BYTES = 600_000;
     private static final int LOOKS_AT_THE_BOUND = 300;
 
     /**
@@ -131,6 +132,23 @@ public final class Simulation {
         });
     }
 
+    /**
+     * Half of the clients poll, on a connector of any kind, and the {@link RefusalOracle} checks each refusal. In one seed of three
+     * shards hand their leads over, and in one of sixteen an item is too costly to read within a turn.
+     */
+    public static Summary runPolled(long seed) {
+        List<Function<SplittableRandom, Scenario>> draws = List.of(
+                Scenario::drawContested,
+                Scenario::drawKeyed,
+                Scenario::drawMixed,
+                Scenario::drawCut,
+                FoldedScenarios::draw);
+        return run(seed, Pace.ERRATIC, draws.get(Math.floorMod(seed, draws.size())), simulation -> {
+            simulation.world.padding = seed % 16 == 0 ? " ".repeat(COSTLY_ITEM_BYTES) : "";
+            return simulation.runWithPolls(seed % 3 == 0);
+        });
+    }
+
     private static Summary run(
             long seed, Pace pace, Function<SplittableRandom, Scenario> draw, Function<Simulation, Summary> course) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -171,7 +189,33 @@ public final class Simulation {
         return fell ? Optional.of(summary) : Optional.empty();
     }
 
+    private Summary runWithPolls(boolean handsOver) {
+        world.refusalOracle.start();
+        for (Client client : world.clients) {
+            if (random.nextBoolean()) {
+                client.poll();
+            }
+            random.longs(4, 0, 2 * SECOND)
+                    .forEach(delay -> world.clock.after(delay, () -> client.burst(random.nextInt(1, 4))));
+        }
+        List<Shard> shards = List.copyOf(world.shards.values());
+        for (int handovers = handsOver ? 3 : 0; handovers > 0; handovers--) {
+            Shard shard = shards.get(random.nextInt(shards.size()));
+            long gapNanos = random.nextLong(10 * Clock.MILLISECOND);
+            world.clock.after(
+                    random.nextLong(2 * SECOND), () -> shard.leader().ifPresent(old -> old.fall(0, gapNanos)));
+        }
+        // A request that follows an outcome at once races with the step's own messages.
+        world.onOutcome =
+                () -> world.clients.get(random.nextInt(world.clients.size())).pollNow();
+        world.clock.runFor(2 * SECOND);
+        world.onOutcome = () -> {};
+        checkProgress(List.of(world.shards.keySet()), SETTLE_NANOS);
+        return new Summary(world.network.digest(), true, world.counters());
+    }
+
     private Summary runWithoutFaults() {
+        world.refusalOracle.start();
         issueOperations(8);
         world.clock.runFor(SECOND / 5);
         world.timeoutsAllowed = false;

@@ -22,12 +22,17 @@ final class World {
     final ChunkFiles chunks = new ChunkFiles();
     final Auditor auditor = new Auditor(chunks);
     final SavedRequestOracle savedRequestOracle = new SavedRequestOracle(this);
+    final RefusalOracle refusalOracle = new RefusalOracle(this);
     final Tripwire tripwire = new Tripwire(this);
     final Pace pace;
     final Network network;
     final ChunkDisk disk;
     final Operator operator;
     boolean timeoutsAllowed = true;
+    /** Follows each item, and so makes it costly to read. */
+    String padding = "";
+    /** Runs whenever a client hears an outcome. */
+    Runnable onOutcome = () -> {};
     /** Operations whose clients have heard an outcome. */
     long settled;
 
@@ -71,7 +76,7 @@ final class World {
     }
 
     Value newItem() {
-        return Value.json(Integer.toString(++items));
+        return Value.json(++items + padding);
     }
 
     String newClientName() {

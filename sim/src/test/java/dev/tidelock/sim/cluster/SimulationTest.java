@@ -74,6 +74,15 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void noRequestIsRefusedThatHadAStep() {
+        Seeds seeds = Seeds.run(Simulation::runPolled, FIRST, SEEDS / 10);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.totals().get("refusal is checked"))
+                .isGreaterThan(seeds.totals().get("refusal is not checked"));
+    }
+
     /** The checker took these joins' true histories for false ones. */
     @ParameterizedTest
     @ValueSource(longs = {2549, 3210, 6919})

@@ -17,6 +17,9 @@ class TrueRefusalsTest {
     private static final String QUEUE = "(in, out) { fifo<2>(in, out) }";
     private static final String APART = "in=0 out=1";
 
+    /** A filter cannot read it within the work of one turn's verdicts. */
+    private static final Value COSTLY = Value.json('"' + "x".repeat(700_000) + '"');
+
     @Test
     void aTakeWaitsForTheItemThatIsCrossingASplitBuffer() {
         Lockstep cluster = new Lockstep(QUEUE, APART);
@@ -168,6 +171,88 @@ class TrueRefusalsTest {
         readers.forEach(reader -> reader.session.take(4, 0));
         cluster.run(500);
         readers.forEach(reader -> assertThat(reader.hears()).endsWith("4 refused"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 m=1 big=1 f=1 out=1", "in=0 m=1 big=2 f=2 out=1"})
+    void aTakeWaitsForACrossingItemHoweverCostlyItsOtherPartnerIs(String placement) {
+        Lockstep cluster = new Lockstep(
+                "(big, in, out) { filter<\"value != 0\">(big, f) fifo<2>(in, m) syncdrain(f, m) sync(m, out) }",
+                placement);
+        cluster.spread(0, 1, 60);
+        cluster.open("big").putAll(List.of(COSTLY, COSTLY));
+        cluster.run(200);
+        cluster.open("in").put(item(1));
+        cluster.run(3);
+        Service reader = cluster.open("out");
+
+        reader.session.takeAll(1, 2, 0);
+        cluster.run(290);
+
+        assertThat(reader.hears()).containsExactly("1 completed", "2 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fifo1", "fifo<9>", "delay<\"0s\", 9>"})
+    void aTakeIsNotRefusedOnceAFarPutIsAcknowledged(String buffer) {
+        for (String placement : List.of("a=1 b=1 out=1", "a=1 b=2 out=2", "a=1 b=1 out=2", "a=0 b=0 out=1")) {
+            Lockstep cluster = new Lockstep(
+                    "(in, x, y, out) { sync(in, m) sync(x, m) sync(m, a) %s(a, b) sync(b, out) sync(y, out) }"
+                            .formatted(buffer),
+                    "in=0 x=0 m=0 " + placement + " y=" + placement.charAt(placement.length() - 1));
+            cluster.spread(0, 1, 60);
+            Service writer = cluster.open("in");
+            Service reader = cluster.open("out");
+            cluster.run(1000);
+            writer.put(item(1));
+            cluster.runUntil(500, () -> writer.completions() == 1);
+
+            reader.session.takeAll(1, 2, 0);
+            cluster.run(1000);
+
+            assertThat(reader.hears()).as(placement).containsExactly("1 completed", "2 refused");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void norWhileAShardBetweenThemHasANewLeader(int shard) {
+        for (int pause = 0; pause < 60; pause++) {
+            Lockstep cluster = new Lockstep(
+                    "(in, out) { variable(in, a) sync(a, b) sync(b, c) sync(c, out) }", "in=0 a=0 b=1 c=2 out=3");
+            cluster.spread(10);
+            cluster.open("in").put(item(1));
+            Service reader = cluster.open("out");
+            cluster.run(1100);
+            cluster.elect(shard);
+            cluster.host(shard).distance = 5;
+            cluster.run(pause);
+
+            reader.session.take(1, 0);
+            cluster.run(290);
+
+            assertThat(reader.hears()).as("after %d ms", pause).containsExactly("1 completed");
+        }
+    }
+
+    @Test
+    void aCostlyPutHasItsVerdictInARegionThatIsNeverIdle() {
+        Lockstep cluster = new Lockstep(
+                "(big, none, in, out) { filter<\"value != 0\">(big, f) sync(f, none) sync(f, out) sync(in, out) }", "");
+        Service writer = cluster.open("big");
+        Service reader = cluster.open("out");
+        Service rival = cluster.open("in");
+        cluster.hostOf("out").nanosPerReading = 1_000_000;
+        Runnable load = () -> {
+            rival.keepOpen(2000);
+            reader.keepOpen(2000);
+        };
+        cluster.run(20, load);
+
+        writer.session.put(1, COSTLY, 0);
+        cluster.run(100, load);
+
+        assertThat(cluster.count("refusals")).isOne();
     }
 
     private static void assertThatTakesComplete(Lockstep cluster, int count) {
