@@ -47,5 +47,5 @@ burst's chunks, which the other arenas could not use. **The wrong guess**, above
 ## What remains
 
 - Netty frees a reset stream's responses once the reset is written. If a client's whole process stands still with its socket full, that waits
-  for the keepalive, up to 20 s. Meanwhile large responses to others may wait, and its other streams can each add about 320 KiB. This was read from the design, and not tested.
+  for the keepalive, up to 20 s. Meanwhile large responses to others may wait, and its other streams can each add about 320 KiB. In `frozen_reader_delays_others`, with 200 such streams on one connection, another reader does not wait.
 - Puts that have been read are in the heap, where `WaitingPuts` lets each stream have one request. Their sum is limited only for each connector.

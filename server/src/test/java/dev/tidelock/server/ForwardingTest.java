@@ -210,6 +210,14 @@ class ForwardingTest {
     }
 
     @Test
+    void aRequestAtAHaltedPartIsUnknownAndSaysWhy() throws Exception {
+        CompletableFuture<Answer> answer = putAtLeader();
+        leader.shard.answer(caller -> caller.failed(Problem.HALTED, "orders is halted"));
+        assertThat(answer.join().status()).isEqualTo(503);
+        assertThat(answer.join().field("reason")).contains("orders is halted");
+    }
+
+    @Test
     void aSupersededRequestIsUnknownAndNotRefused() throws Exception {
         CompletableFuture<Answer> answer = putAtLeader();
         leader.shard.answer(caller -> caller.opened(Operation.PUT, 1, 0));

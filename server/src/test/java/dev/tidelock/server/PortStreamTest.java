@@ -324,6 +324,16 @@ class PortStreamTest {
     }
 
     @Test
+    void aStreamAtAHaltedPartIsToldToTryAgain() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.answer(caller -> caller.failed(Problem.HALTED, "orders is halted"));
+            var last = stream.next();
+            assertThat(last.hasRedirect()).isTrue();
+            assertThat(last.hasError()).isFalse();
+        }
+    }
+
+    @Test
     void aPortThatTheShardLacksIsGoneOnlyIfTheCatalogSaysSo() throws Exception {
         try (RawStream stream = open("orders/in")) {
             shard.answer(caller -> caller.failed(Problem.NO_SUCH_PORT, "frozen"));
