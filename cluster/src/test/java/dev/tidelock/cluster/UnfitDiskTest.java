@@ -2,12 +2,16 @@ package dev.tidelock.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Status;
+import dev.tidelock.net.Bugs;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +33,28 @@ class UnfitDiskTest {
     private static boolean isAway(Status.Reply status, String server) {
         return status.servers().stream()
                 .anyMatch(each -> each.id().equals(server) && each.state().equals("away"));
+    }
+
+    @Test
+    void aMovedCopyThatCannotBeDeletedIsTriedAgainAndIsNoBug() {
+        var failures = new AtomicInteger();
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1", "c2")) {
+            cluster.disks.put("c1", InterceptedDisk.before("remove", "shard-0]", () -> {
+                if (failures.incrementAndGet() < 3) {
+                    throw new IOException("the folder is in use");
+                }
+                return true;
+            }));
+            cluster.start("a1", "b1", "c1", "c2");
+            cluster.awaitWhole();
+            long bugs = Bugs.count();
+
+            cluster.admin().drain(new Membership.Drain("c1", false));
+
+            TestCluster.await(() -> Files.exists(cluster.folder("c1").resolve(Backups.CATALOG)), there -> !there);
+            assertThat(failures).hasValue(3);
+            assertThat(Bugs.count()).isEqualTo(bugs);
+        }
     }
 
     @Test

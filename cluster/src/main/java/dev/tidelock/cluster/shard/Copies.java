@@ -49,6 +49,9 @@ public final class Copies {
     /** Those of {@link #stored} that the catalog denies this server, and is not known to have taken from it. */
     private final Set<Integer> setAside = ConcurrentHashMap.newKeySet();
 
+    /** Whether the disk failed to delete a copy that has moved. */
+    private volatile boolean hasLeftovers;
+
     /** By shard, the version of the latest view that gave this server a copy. */
     private final Map<Integer, Long> assignedAt = new ConcurrentHashMap<>();
 
@@ -225,7 +228,7 @@ public final class Copies {
     }
 
     boolean anyFailed() {
-        return !failed.isEmpty();
+        return !failed.isEmpty() || hasLeftovers;
     }
 
     /**
@@ -295,6 +298,7 @@ public final class Copies {
                 .filter(shard -> stored.contains(shard.id()) && !shard.holders().contains(self))
                 .map(Shard::id)
                 .toList();
+        hasLeftovers = false;
         for (int shard : moved) {
             Copy copy = running.remove(shard);
             failed.remove(shard);
@@ -303,8 +307,13 @@ public final class Copies {
             // A copy that `recover` gave up may have records that no other has.
             if (assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)) {
                 LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
-                replication.destroyGroup(Copy.groupId(shard));
-                stored.remove(shard);
+                try {
+                    replication.destroyGroup(Copy.groupId(shard));
+                    stored.remove(shard);
+                } catch (UncheckedIOException e) {
+                    LOG.warn("Cannot delete the copy of {} yet: {}", Shard.label(shard), e.getMessage());
+                    hasLeftovers = true;
+                }
             } else if (setAside.add(shard)) {
                 LOG.warn("Keeping the copy of {} unused, since it may hold what the others lack", Shard.label(shard));
                 if (copy != null) {
