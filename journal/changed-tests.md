@@ -270,3 +270,8 @@ Independent models that wrote none of the changes read them. No test file was de
 | `AgreementTest`, `Reference`, `RandomRewiringTest` | More is checked. | Stricter. |
 
 Four fixes changed what is promised: a letter can stay after an unsafe change, a saved request ends with its token, closing a named writer refuses nothing, and a timeout of 0 at a split buffer takes a round trip.
+
+## A worker that repeats
+
+In `KeyedTest.leasesRunOutAndAreExtendedAndRetriesWait`, a worker let a lease end and got the job again with a take that it had sent before. That is [the silent worker's bug](workers.md#a-silent-worker).
+It now repeats what is answered `unknown`. Its times and assertions are the same. Nobody else has checked this change.

@@ -37,8 +37,20 @@ A worker renews at a third of the lease, so a job comes back no sooner than two 
 | One short limit for all workers | Every busy event loop would reconnect, even with a lease of an hour. |
 | **Redirect a stream that has waited silently for half a lease** | Every library handles that already. `WorkerWatch` reads the lease from the tickets that pass. |
 
-It never acts before a ping is 150 ms overdue. So a lease under 0.5 s, or under 1.7 s at a crowded server, can still cost more than one try.
-So can a new leader whose first job goes to a worker that froze with it. Workers over HTTP send no pings, and an item that a transformer has reshaped may not show its lease.
+That never acts before a ping is 150 ms overdue, and needs pings and a ticket that it can read. So the engine has a rule of its own, with no timer:
+**when a lease ends, the takes of the client that got the job are answered `unknown` and withdrawn**, before the job is offered again. A live client repeats them.
+`Holders` learns that client from the step. If it cannot, as after a failover or behind a buffer, it asks all library workers of its shard.
+
+| Option | Verdict |
+|---|---|
+| Withdraw every take at `work` whenever a lease ends | It would replace `WorkerWatch`. But one dead worker would have thousands repeat, and a spare worker would pass a preferred one meanwhile. |
+| The holder's rule alone | When a site is cut off, each of its workers would cost the job a try. So `WorkerWatch` stays. |
+| Include a client that takes one at a time | Take two runs: it gets a job, sends its next take, and then either waits, having given the job up, or freezes. The servers get the same bytes. Only an `unknown` would tell them apart, and in the first run that is the ordinary way to get a retry. |
+
+A reader of a copy of `work`, behind a `lossy`, counts as a holder too. The `lossy` waits for its repeat, and its stream is left alone.
+
+Left: that one-at-a-time client costs a second try. A port on another shard hears of no expiry, which would need a new message, so it has only `WorkerWatch`.
+Behind a buffer, or after a failover, only a library's worker is found.
 
 ## Numbers
 

@@ -154,7 +154,7 @@ class ArchitectureTest {
                         "acceptsRollback",
                         "missesCopyOf",
                         "chunks",
-                        "isRevoked",
+                        "door",
                         "level",
                         "giveUpTerm");
     }

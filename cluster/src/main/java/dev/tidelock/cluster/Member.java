@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.ClientLocator;
+import dev.tidelock.engine.Door;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.storage.Disk;
@@ -11,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
@@ -42,8 +42,8 @@ public interface Member extends Venue, AutoCloseable {
     /** Has {@code status} show why this server turns all clients away, while {@code source} says so in words that follow "which". */
     void reportFaults(Supplier<Optional<String>> source);
 
-    /** Has the engines here withdraw the saved requests of those tokens. See {@link dev.tidelock.engine.Host#isRevoked}. */
-    void heedRevocations(LongPredicate revoked);
+    /** Tells the engines here whom this server lets in. */
+    void heed(Door door);
 
     /** Has {@code status} show this server's certificate. */
     void reportCertificate(Supplier<Status.Certificate> source);

@@ -39,6 +39,7 @@ import dev.tidelock.cluster.shard.Tally;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.shard.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.engine.Door;
 import dev.tidelock.net.Levels;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
@@ -52,7 +53,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,7 @@ final class RunningMember implements Member {
     private final Directory directory;
     private final AdminDispatcher admin;
     private final Meter meter;
-    private volatile LongPredicate revoked = _ -> false;
+    private volatile Door door = Door.OPEN;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
     private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
 
@@ -138,7 +138,7 @@ final class RunningMember implements Member {
                 controller,
                 new Recoveries(calls, leaderCalls),
                 this::isCleared,
-                token -> revoked.test(token));
+                () -> door);
         pieces.register(MemoryPlan.OF_PROCESS.watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
@@ -239,8 +239,8 @@ final class RunningMember implements Member {
     }
 
     @Override
-    public void heedRevocations(LongPredicate source) {
-        revoked = source;
+    public void heed(Door source) {
+        door = source;
     }
 
     @Override

@@ -42,9 +42,8 @@ public interface Host {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
     }
 
-    /** Whether the token with that {@link Bearer#id} has been revoked. */
-    default boolean isRevoked(long token) {
-        return false;
+    default Door door() {
+        return Door.OPEN;
     }
 
     /** The {@linkplain Release#newestLevel level of formats} that every server reads. It may rise at any moment. */

@@ -118,7 +118,7 @@ public final class TidelockServer implements AutoCloseable {
             Member member = members.start(memberConfig(config, addresses, certificate), loop);
             parts.register(member::close);
             member.reportFaults(authenticator::fault);
-            member.heedRevocations(authenticator::isRevoked);
+            member.heed(authenticator);
 
             var admin = new AdminApi(member.admin());
             listeners.register(admin::close);

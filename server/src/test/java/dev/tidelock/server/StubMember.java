@@ -13,6 +13,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.ClientLocator;
+import dev.tidelock.engine.Door;
 import dev.tidelock.model.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +137,7 @@ final class StubMember implements Member, Directory {
     public void drillWhileIdle(BooleanSupplier mustStop) {}
 
     @Override
-    public void heedRevocations(LongPredicate revoked) {}
+    public void heed(Door door) {}
 
     @Override
     public void reportFaults(Supplier<Optional<String>> source) {}

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.Door;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
 import dev.tidelock.replication.GroupStatus;
@@ -25,7 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ public final class Copies {
             Copy.CatalogDuty duty,
             Recoveries recoveries,
             IntPredicate cleared,
-            LongPredicate revoked) {
+            Supplier<Door> door) {
         this.self = transport.serverId();
         this.replication = replication;
         notices = new LossNotices(transport, leaders, this::host);
@@ -94,7 +95,7 @@ public final class Copies {
                 recoveries,
                 new RevisionReports(transport, leaders, calls, this::host),
                 cleared,
-                revoked);
+                door);
         replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
     }
 

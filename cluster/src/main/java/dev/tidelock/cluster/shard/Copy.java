@@ -15,6 +15,7 @@ import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.engine.ChunkIo;
+import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
@@ -39,7 +40,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,7 +82,7 @@ public final class Copy implements LocalCopy {
             Recoveries recoveries,
             RevisionReports revisions,
             IntPredicate cleared,
-            LongPredicate revoked) {}
+            Supplier<Door> door) {}
 
     private record Comparison(
             ShardMachine.Holdings holdings,
@@ -688,8 +688,8 @@ public final class Copy implements LocalCopy {
         }
 
         @Override
-        public boolean isRevoked(long token) {
-            return context.revoked().test(token);
+        public Door door() {
+            return context.door().get();
         }
 
         @Override

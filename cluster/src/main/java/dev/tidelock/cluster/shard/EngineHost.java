@@ -6,6 +6,7 @@ import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.ChunkIo;
+import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.PartId;
@@ -56,9 +57,8 @@ public final class EngineHost implements Leadership {
             return false;
         }
 
-        /** See {@link Host#isRevoked}. */
-        default boolean isRevoked(long token) {
-            return false;
+        default Door door() {
+            return Door.OPEN;
         }
 
         /** See {@link Host#level}. */
@@ -436,8 +436,8 @@ public final class EngineHost implements Leadership {
         }
 
         @Override
-        public boolean isRevoked(long token) {
-            return surroundings.isRevoked(token);
+        public Door door() {
+            return surroundings.door();
         }
 
         @Override

@@ -10,6 +10,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.port.Taker;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
@@ -91,6 +93,9 @@ final class Jobs implements Kind {
         /** While it is offered or leased. Its worker renews by this, so a change does not shorten it. */
         long toldLeaseMillis;
 
+        /** Of its latest attempt, as far as they are known. */
+        List<Taker> takers = List.of();
+
         Job(long id, Line line) {
             this.id = id;
             this.line = line;
@@ -126,6 +131,7 @@ final class Jobs implements Kind {
     private final Queue work;
     private final DeepReader cache;
     private final DeepReader resultCache;
+    private final Holders holders;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
@@ -171,7 +177,7 @@ final class Jobs implements Kind {
     /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
     private boolean offersAreOutdated;
 
-    Jobs(Primitive.Jobs definition, Table table) {
+    Jobs(Primitive.Jobs definition, Table table, List<PortEnd> outputs) {
         this.definition = definition;
         this.table = table;
         keys = definition.key().isEmpty() ? null : new Keys(definition.key());
@@ -179,6 +185,7 @@ final class Jobs implements Kind {
         inlet = table.queues.get(IN);
         results = table.queues.get(RESULT);
         work = table.queues.get(WORK);
+        holders = new Holders(work.outer.region, outputs);
         cache = new DeepReader(inlet, table.part);
         resultCache = new DeepReader(results, table.part);
         table.cursor = Math.max(table.cursor, inlet.items.start());
@@ -195,11 +202,20 @@ final class Jobs implements Kind {
     }
 
     @Override
+    public void used(int end, long stepId) {
+        if (end == WORK) {
+            holders.noteTaken(stepId);
+        }
+    }
+
+    @Override
     public void absorb() {
         window = !offered.isEmpty() && work.items.size() == 0 ? Math.min(MOST_OFFERED, 2 * window) : window;
         while (offered.size() > work.items.size()) {
+            List<Taker> takers = holders.next(offered.size() - work.items.size());
             Job job = offered.remove();
             job.attempts++;
+            job.takers = takers;
             lease(job);
         }
         forgetTaken(OUT);
@@ -236,14 +252,17 @@ final class Jobs implements Kind {
             if (expiryAwaitsRounds) {
                 break;
             }
-            if (!fail(leased.getFirst(), EXPIRED, 0)) {
+            Job expired = leased.getFirst();
+            if (!fail(expired, EXPIRED, 0)) {
                 readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
+            holders.noteExpiry(expired.takers);
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
         }
+        holders.askSuspectsAgain();
         while (!postponed.isEmpty() && postponed.element().time <= table.nowNanos()) {
             ready.add(postponed.remove());
         }

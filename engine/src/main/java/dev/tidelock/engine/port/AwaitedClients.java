@@ -1,7 +1,6 @@
 package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.turn.Timers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,7 +14,7 @@ final class AwaitedClients {
     private final PortEnd port;
 
     /** Of each client that the log names. */
-    private final Map<ClientLane, Timers.Timer> leases = new HashMap<>(0);
+    private final Map<ClientLane, Absence> leases = new HashMap<>(0);
 
     private final Set<ClientLane> absent = new HashSet<>(0);
 
@@ -38,8 +37,7 @@ final class AwaitedClients {
 
     private void expect(ClientLane lane, long lastSeq) {
         lane.setNote(Effect.Note.AWAITED, Math.max(lastSeq, lane.note(Effect.Note.AWAITED)));
-        Timers.Timer earlier =
-                leases.put(lane, port.region.context.timers.after(DurableWaiting.LEASE_NANOS, () -> end(lane)));
+        Absence earlier = leases.put(lane, new Absence(port.region.context, () -> end(lane)));
         if (earlier != null) {
             earlier.cancel();
         }
@@ -81,7 +79,7 @@ final class AwaitedClients {
 
     /** Leaves the log as it is. */
     void remove(ClientLane lane) {
-        Timers.Timer lease = leases.remove(lane);
+        Absence lease = leases.remove(lane);
         if (lease != null) {
             lease.cancel();
         }

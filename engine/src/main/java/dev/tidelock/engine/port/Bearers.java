@@ -41,7 +41,7 @@ final class Bearers {
         uses.removeIf(use -> use.lane().waiting.count() == 0 || !use.lane().part.isOpen());
         long nowMillis = context.host.epochMillis(context.nowNanos);
         for (Use use : List.copyOf(uses)) {
-            if (context.host.isRevoked(use.bearer().id())) {
+            if (context.host.door().isRevoked(use.bearer().id())) {
                 var _ = withdraw(use, "was revoked");
             } else if (nowMillis >= use.bearer().expiresMillis()) {
                 long lastSeq = withdraw(use, "expired");

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * record is cut, so no step that relies on a withdrawal is ever saved without it.
  */
 final class DurableWaiting {
-    static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     private final ClientLane lane;
     private final Ledger ledger;
     private final Context context;
@@ -34,7 +32,7 @@ final class DurableWaiting {
 
     private long pastChanged;
 
-    private Timers.@Nullable Timer lease;
+    private @Nullable Absence lease;
 
     /** Runs while the client is away with a job. */
     private Timers.@Nullable Timer dismissal;
@@ -185,7 +183,7 @@ final class DurableWaiting {
             lease.cancel();
         }
         boolean runs = needsLease && !lane.isConnected() && lane.waiting.count() > 0;
-        lease = runs ? context.timers.after(LEASE_NANOS, this::endLease) : null;
+        lease = runs ? new Absence(context, this::endLease) : null;
     }
 
     /** The takes of a worker that is away end within half a job's lease, or they would get that job again until it had no tries left. */
@@ -194,7 +192,7 @@ final class DurableWaiting {
             long leaseMillis = JobResult.Ticket.leaseMillisOf(item);
             if (leaseMillis > 0) {
                 dismissal = context.timers.after(
-                        Math.min(LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(leaseMillis / 2)), () -> {
+                        Math.min(Absence.LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(leaseMillis / 2)), () -> {
                             dismissal = null;
                             lane.withdrawDetached();
                         });

@@ -3,11 +3,9 @@ package dev.tidelock.engine.port;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.Ledger;
-import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Operation;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
@@ -19,11 +17,8 @@ import java.util.stream.LongStream;
  * are never sealed, so that they can be told apart here.
  */
 final class EphemeralNames {
-    /** A worker that reconnects in this time still gets the jobs that were on their way, which would otherwise wait out their leases. */
-    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    /** Those without a session, the longest absent first. */
-    private final SequencedMap<ClientLane, Timers.Timer> absent = new LinkedHashMap<>(0);
+    /** Those without a session, the longest absent first. One that returns in time still gets the jobs that were on their way. */
+    private final SequencedMap<ClientLane, Absence> absent = new LinkedHashMap<>(0);
 
     static boolean isEphemeral(ClientLane lane) {
         return lane.port.generations.isEphemeral(lane);
@@ -33,12 +28,12 @@ final class EphemeralNames {
     void review(ClientLane lane) {
         remove(lane);
         if (!lane.isConnected() && isEphemeral(lane)) {
-            absent.put(lane, lane.part.context.timers.after(GRACE_NANOS, () -> expire(lane)));
+            absent.put(lane, new Absence(lane.part.context, () -> expire(lane)));
         }
     }
 
     void remove(ClientLane lane) {
-        Timers.Timer grace = absent.remove(lane);
+        Absence grace = absent.remove(lane);
         if (grace != null) {
             grace.cancel();
         }

@@ -39,7 +39,7 @@ final class Place {
         inherited = isSaved() ? null : logged;
         restored = isSaved() ? logged : null;
         if (inherited != null && inherited.seq() == 1) {
-            context().timers.after(DurableWaiting.LEASE_NANOS, () -> {
+            context().timers.after(Absence.LEASE_NANOS, () -> {
                 inherited = null;
                 lane.forgetIfBlank();
             });

@@ -18,11 +18,14 @@ import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,9 @@ public final class PortEnd extends OwnEnd {
 
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
+
+    /** Told of each take that gets an item in a single step, with that step's id. */
+    public final List<ObjLongConsumer<Taker>> onTake = new ArrayList<>(0);
 
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
@@ -196,7 +202,12 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public void applied(Hold use, Effect.Use effect, boolean durable) {
-        ((ClientLane) requireNonNull(use.lane())).settled(use.index(), effect, durable);
+        ClientLane lane = (ClientLane) requireNonNull(use.lane());
+        lane.settled(use.index(), effect, durable);
+        if (!onTake.isEmpty() && effect.value() != null) {
+            Taker taker = new Taker(this, lane.id, lane.waiting.count() > 0);
+            onTake.forEach(watcher -> watcher.accept(taker, use.stepId()));
+        }
         super.applied(use, effect, durable);
     }
 

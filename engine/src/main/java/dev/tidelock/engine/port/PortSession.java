@@ -330,7 +330,15 @@ public final class PortSession implements Session {
             // A forwarder gives up soon after the timeout. If that ended a long search, no repeat would get an outcome.
             detached = lane.port.savesRequests() || (hasTicket() && lane.timeouts.isClosing(this));
         }
+        ClientLane left = lane;
         close();
+        if (left != null
+                && detached
+                && (stream || hasTicket())
+                && !onlooker
+                && context.host.door().openNanos() == 0) {
+            left.port.awaited.await(left, 1);
+        }
     }
 
     boolean isDetached() {

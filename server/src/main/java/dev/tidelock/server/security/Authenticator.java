@@ -1,12 +1,13 @@
 package dev.tidelock.server.security;
 
+import dev.tidelock.engine.Door;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who is asking. Any thread may call it. */
 @FunctionalInterface
-public interface Authenticator {
+public interface Authenticator extends Door {
     /** For a server on loopback with no credentials. */
     Authenticator OPEN = _ -> AccessGrant.OPEN;
 
@@ -20,11 +21,6 @@ public interface Authenticator {
      * @throws dev.tidelock.server.api.ApiException if it is missing or not good
      */
     AccessGrant admit(@Nullable String authorization);
-
-    /** By a token's {@link dev.tidelock.engine.Bearer#id}. While the list is faulty, none is known to be. */
-    default boolean isRevoked(long token) {
-        return false;
-    }
 
     /** Why nobody is admitted now, in words that follow "this server". */
     default Optional<String> fault() {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
@@ -45,6 +46,7 @@ final class RevokedTokens {
 
     private final Path file;
     private volatile Reading last;
+    private volatile OptionalLong mendedNanos = OptionalLong.empty();
 
     RevokedTokens(Path file) throws IOException {
         this.file = file;
@@ -79,6 +81,14 @@ final class RevokedTokens {
         return Optional.ofNullable(current().fault());
     }
 
+    /** How long the file has been without a fault. */
+    long soundNanos() {
+        if (current().fault() != null) {
+            return 0;
+        }
+        return mendedNanos.isEmpty() ? Long.MAX_VALUE : System.nanoTime() - mendedNanos.getAsLong();
+    }
+
     private Reading current() {
         return last.isOld() ? reread() : last;
     }
@@ -87,10 +97,12 @@ final class RevokedTokens {
         if (last.isOld()) {
             String earlierFault = last.fault();
             try {
-                last = new Reading(read(file), null, System.nanoTime());
+                Set<String> ids = read(file);
                 if (earlierFault != null) {
+                    mendedNanos = OptionalLong.of(System.nanoTime());
                     LOG.info("{} is mended, so tokens are accepted again", file);
                 }
+                last = new Reading(ids, null, System.nanoTime());
             } catch (IOException e) {
                 String fault = "accepts no token until this is mended: " + e.getMessage();
                 last = new Reading(Set.of(), fault, System.nanoTime());

@@ -74,6 +74,11 @@ final class TokenAuthenticator implements Authenticator {
     }
 
     @Override
+    public long openNanos() {
+        return revoked.soundNanos();
+    }
+
+    @Override
     public Optional<String> fault() {
         return revoked.fault();
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import dev.tidelock.engine.ChunkIo;
+import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Host;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** An engine's host. Its processor's clock moves when it is read, and it suspects a shard whose frames have stopped. */
-final class Machine implements Host {
+final class Machine implements Host, Door {
     private static final long PATIENCE_NANOS = 600 * Clock.MILLISECOND;
 
     private final LongSupplier simulatedNanos;
@@ -25,6 +26,7 @@ final class Machine implements Host {
 
     long recovery;
     long revokedToken;
+    long openNanos = Long.MAX_VALUE;
     boolean missesCopies = true;
     ChunkIo chunks = ChunkIo.NONE;
 
@@ -37,6 +39,16 @@ final class Machine implements Host {
 
     void heard(int shard) {
         heardNanos.put(shard, simulatedNanos.getAsLong());
+    }
+
+    @Override
+    public Door door() {
+        return this;
+    }
+
+    @Override
+    public long openNanos() {
+        return openNanos;
     }
 
     @Override

@@ -150,6 +150,26 @@ class SentAwayTest {
         assertThat(back.hears()).containsExactly("opened at 3 after done 0", "1 completed", "2 completed");
     }
 
+    @Test
+    void noLeaseRunsWhileTheServerTurnsClientsAway() throws IOException {
+        saveTake(new Bearer(TOKEN, Long.MAX_VALUE), Parting.BROKEN_CONNECTION);
+        cluster.hostOf("out").machine.openNanos = 0;
+        cluster.run(25_000);
+        assertThat(put().hears()).containsExactly("1 completed");
+        assertThatATakeGetsTheItem();
+    }
+
+    @Test
+    void aStreamThatIsTurnedAwayBetweenTwoTakesIsAwaited() {
+        Service reader = stream();
+        reader.session.checkIn();
+        cluster.hostOf("out").machine.openNanos = 0;
+        reader.session.detach();
+        cluster.run(25_000);
+        assertThat(put().hears()).isEmpty();
+        assertThatATakeGetsTheItem();
+    }
+
     private void redirect(Upkeep upkeep) throws IOException {
         Service reader = stream();
         cluster.run(5);

@@ -17,6 +17,7 @@ final class Service implements Caller {
     String lastRefusal = "";
     final List<Long> steps = new ArrayList<>();
     boolean congested;
+    boolean repeatsTakes;
 
     private final Lockstep cluster;
     private final List<Long> completedMillis = new ArrayList<>();
@@ -32,10 +33,12 @@ final class Service implements Caller {
 
     /** A library's reader without a name. */
     Service(Lockstep cluster, String port) {
+        this(cluster, port, "unnamed", asWorker(Opening.ANY_GENERATION));
+    }
+
+    Service(Lockstep cluster, String port, String client, Opening opening) {
         this.cluster = cluster;
-        var opening =
-                new Opening(Opening.Kind.EPHEMERAL_STREAM, false, Opening.ANY_GENERATION, Opening.ANY_GENERATION, 0);
-        this.session = cluster.hostOf(port).engine.open(World.NAME, port, "unnamed", opening, this);
+        this.session = cluster.hostOf(port).engine.open(World.NAME, port, client, opening, this);
     }
 
     /** The port's usual client, on a port that runs no more. */
@@ -46,6 +49,10 @@ final class Service implements Caller {
                 .engine
                 .admin()
                 .openClosed(deployment, port, operation, port + "-client", opening, this);
+    }
+
+    static Opening asWorker(long generation) {
+        return new Opening(Opening.Kind.EPHEMERAL_STREAM, false, generation, Opening.ANY_GENERATION, 0);
     }
 
     static Value item(long number) {
@@ -166,6 +173,9 @@ final class Service implements Caller {
     @Override
     public void unknown(long seq, String reason) {
         heard.add(seq + " unknown");
+        if (repeatsTakes) {
+            session.take(seq, Session.NO_TIMEOUT);
+        }
     }
 
     @Override

@@ -1,0 +1,68 @@
+package dev.tidelock.engine.keyed;
+
+import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.port.PortEnd;
+import dev.tidelock.engine.port.Taker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds out which clients a step gave a job to, and keeps them from its next attempt if its lease ends. Nothing of it is saved. */
+final class Holders {
+    private final List<PortEnd> outputs;
+
+    /** The takers of each job that steps have taken and that is not leased yet, oldest first. */
+    private final Deque<List<Taker>> taken = new ArrayDeque<>();
+
+    private final Set<Taker> suspects = new LinkedHashSet<>();
+    private boolean suspectsAllWorkers;
+    private List<Taker> latest = new ArrayList<>(1);
+    private long latestStepId;
+
+    /** @param outputs the part's output ports */
+    Holders(Region work, List<PortEnd> outputs) {
+        this.outputs = outputs;
+        outputs.stream()
+                .filter(port -> port.region.equals(work))
+                .forEach(port ->
+                        port.onTake.add((taker, stepId) -> takersIn(stepId).add(taker)));
+    }
+
+    void noteTaken(long stepId) {
+        taken.add(takersIn(stepId));
+    }
+
+    /** Of the oldest among so many jobs that have been taken. None if that was under another leader, or by a buffer or another shard. */
+    List<Taker> next(long jobs) {
+        return jobs > taken.size() ? List.of() : List.copyOf(taken.remove());
+    }
+
+    void noteExpiry(List<Taker> takers) {
+        suspects.addAll(takers);
+        suspectsAllWorkers |= takers.isEmpty();
+    }
+
+    /** To be called before the expired jobs are offered again. */
+    void askSuspectsAgain() {
+        if (suspectsAllWorkers) {
+            outputs.stream().flatMap(Taker::workersAt).forEach(suspects::add);
+        }
+        if (!suspects.isEmpty()) {
+            suspects.forEach(Taker::askAgain);
+            suspects.clear();
+        }
+        suspectsAllWorkers = false;
+    }
+
+    /** A step's ends are applied one after the other, in any order. */
+    private List<Taker> takersIn(long stepId) {
+        if (stepId != latestStepId) {
+            latestStepId = stepId;
+            latest = new ArrayList<>(1);
+        }
+        return latest;
+    }
+}

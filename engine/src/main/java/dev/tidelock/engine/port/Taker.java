@@ -1,0 +1,45 @@
+package dev.tidelock.engine.port;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A client that may hold a job. It names its lane by number, so that it keeps no erased one in memory.
+ *
+ * @param askedAhead whether it had another take waiting when it got the job
+ */
+public record Taker(PortEnd port, int laneId, boolean askedAhead) {
+    /** The port's workers that can be asked again unnoticed, since they repeat by themselves and no step relies on their absence. */
+    public static Stream<Taker> workersAt(PortEnd port) {
+        return port.lanes().stream()
+                .filter(lane -> !port.savesRequests() && lane.position() > 1 && EphemeralNames.isEphemeral(lane))
+                .map(lane -> new Taker(port, lane.id, true));
+    }
+
+    /** The job's lease has ended, so the client may be gone. Its takes get no item until it repeats them. */
+    public void askAgain() {
+        ClientLane lane = port.lane(laneId);
+        if (lane == null || !isSuspect(lane)) {
+            return;
+        }
+        List<Request> takes = lane.waiting.of(_ -> true, lane.cursor, Long.MAX_VALUE).stream()
+                .filter(take -> !take.isCancelled())
+                .toList();
+        for (Request take : takes) {
+            for (PortSession session : List.copyOf(take.sessions())) {
+                session.giveUp(take.seq, "the lease of this client's job has ended; repeat the take to go on");
+                lane.withdraw(session, take);
+            }
+        }
+        if (!takes.isEmpty() && !EphemeralNames.isEphemeral(lane)) {
+            // It may only have read a copy of the job, behind a lossy.
+            port.awaited.await(lane, takes.getLast().seq);
+        }
+    }
+
+    /** A client that takes one at a time has given the job up, or has moved on. */
+    private boolean isSuspect(ClientLane lane) {
+        return EphemeralNames.isEphemeral(lane)
+                || ((askedAhead || lane.waiting.count() > 1) && !(port.savesRequests() && lane.hasStream()));
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.engine.Session;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A worker that has takes waiting lets a lease end. */
+class SilentWorkerTest {
+    private static final String DIRECT = "sync(w, work)";
+
+    @ParameterizedTest
+    @ValueSource(strings = {DIRECT, "transformer<\"[value]\">(w, work)", "lossy(w, work)"})
+    void itGetsNoSecondAttemptUntilItAsksAgain(String way) {
+        Lockstep cluster = jobs(way);
+        Service worker = cluster.open("work");
+        worker.takeAll(3);
+        cluster.run(5);
+        cluster.open("in").put(item(1));
+        cluster.run(5000);
+        assertThat(worker.hears()).containsExactly("1 completed", "2 unknown", "3 unknown");
+        worker.session.take(2, Session.NO_TIMEOUT);
+        assertThat(worker.hears()).containsExactly("2 completed");
+        assertThat(worker.taken.getLast().bytes().toStringUtf8()).contains("\"attempt\":2");
+    }
+
+    @Test
+    void alsoBehindABuffer() {
+        Lockstep cluster = jobs("fifo1(w, work)");
+        Service worker = worker(cluster);
+        worker.takeAll(2);
+        cluster.open("in").put(item(1));
+        cluster.run(1500);
+        assertThat(worker.hears()).containsExactly("1 completed", "2 unknown");
+    }
+
+    @Test
+    void alsoIfAnEarlierLeaderGaveItTheJob() throws IOException {
+        Lockstep cluster = jobs(DIRECT);
+        worker(cluster).take();
+        cluster.open("in").put(item(1));
+        cluster.run(50);
+        cluster.restart(0);
+        Service worker = worker(cluster);
+        worker.session.take(2, Session.NO_TIMEOUT);
+        cluster.run(5000);
+        assertThat(worker.hears()).endsWith("2 unknown");
+    }
+
+    @Test
+    void anotherWorkerIsNotAskedAgain() {
+        Lockstep cluster = jobs(DIRECT);
+        worker(cluster).takeAll(3);
+        cluster.run(5);
+        Service other = cluster.open("work");
+        other.takeAll(2);
+        cluster.open("in").put(item(1));
+        cluster.run(1500);
+        assertThat(other.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void norIsOneThatTakesOneAtATime() {
+        Lockstep cluster = jobs(DIRECT);
+        Service worker = cluster.open("work");
+        worker.take();
+        cluster.open("in").put(item(1));
+        cluster.run(50);
+        worker.take();
+        cluster.run(1500);
+        assertThat(worker.hears()).containsExactly("1 completed", "2 completed");
+    }
+
+    private static Service worker(Lockstep cluster) {
+        return new Service(cluster, "work");
+    }
+
+    private static Lockstep jobs(String way) {
+        return new Lockstep(
+                "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 10>(in, w, result, out, failed) " + way + " }",
+                "in=0 work=0 result=0 out=0 failed=0");
+    }
+}
