@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * record is cut, so no step that relies on a withdrawal is ever saved without it.
  */
 final class DurableWaiting {
+    /** From this level of formats on, each saved request names its own token. */
+    private static final int TOKEN_LEVEL = 2;
+
     private final ClientLane lane;
     private final Ledger ledger;
     private final Context context;
@@ -55,8 +58,9 @@ final class DurableWaiting {
     void restore() {
         long token = lane.note(Effect.Note.TOKEN);
         long expiresMillis = lane.note(Effect.Note.TOKEN_EXPIRY);
-        Bearer bearer = token == 0 || expiresMillis == 0 ? null : new Bearer(token, expiresMillis);
+        Bearer latest = token == 0 || expiresMillis == 0 ? null : new Bearer(token, expiresMillis);
         for (Effect.Await run : ledger.savedRequests()) {
+            Bearer bearer = run.terms().bearer() == null ? latest : run.terms().bearer();
             PortSession asker = PortSession.restored(context, run.terms().ticket(), bearer);
             lane.port.bearers.watch(lane, asker);
             if (run.terms().value() == null) {
@@ -135,7 +139,7 @@ final class DurableWaiting {
         long timeoutNanos = first.sessions().size() == 1
                 ? first.nanosLeft(context.nowNanos)
                 : lane.timeouts.timeoutNanos(last, first);
-        write(seq, seq, new Effect.Terms(timeoutNanos, last.ticket(), first.value));
+        write(seq, seq, terms(first, last, timeoutNanos));
         return true;
     }
 
@@ -155,9 +159,7 @@ final class DurableWaiting {
                 seq++;
             }
             if (seq == first) {
-                if (terms != null) {
-                    saveToken(seq);
-                }
+                saveToken(seq, terms);
                 seq++;
             } else {
                 write(first, seq - 1, terms);
@@ -239,14 +241,17 @@ final class DurableWaiting {
             // It was inherited, and its client is back. It must not outlive that client at a failover.
             return null;
         }
-        return new Effect.Terms(lane.timeouts.timeoutNanos(last, request), last.ticket(), request.value);
+        return terms(request, last, lane.timeouts.timeoutNanos(last, request));
+    }
+
+    private Effect.Terms terms(Request request, PortSession asker, long timeoutNanos) {
+        Bearer bearer = context.host.level() >= TOKEN_LEVEL ? asker.bearer() : null;
+        return new Effect.Terms(timeoutNanos, asker.ticket(), request.value, bearer);
     }
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
         int end = lane.port.store.index();
-        if (terms != null) {
-            saveToken(lastSeq);
-        }
+        saveToken(lastSeq, terms);
         lane.part.write(
                 terms == null
                         ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)
@@ -254,7 +259,10 @@ final class DurableWaiting {
         context.hurryRecord();
     }
 
-    private void saveToken(long seq) {
+    private void saveToken(long seq, Effect.@Nullable Terms terms) {
+        if (terms == null || terms.bearer() != null) {
+            return;
+        }
         Bearer bearer = lane.waiting.sessions(seq).getLast().bearer();
         lane.setNote(Effect.Note.TOKEN, bearer == null ? 0 : bearer.id());
         lane.setNote(Effect.Note.TOKEN_EXPIRY, bearer == null ? 0 : bearer.expiresMillis());

@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
@@ -104,7 +105,7 @@ public sealed interface Effect {
         /** While the client is expected back, the last seq that it had asked for, or else 1. */
         public static final int AWAITED = 0;
 
-        // Of the token under which the client last had a request saved.
+        // Of the token under which the client last had a request saved at level 1.
         public static final int TOKEN = 1;
         public static final int TOKEN_EXPIRY = 2;
 
@@ -129,8 +130,17 @@ public sealed interface Effect {
      * @param timeoutNanos {@link Long#MAX_VALUE} for none
      * @param ticket of the last to ask for it
      * @param value of a put
+     * @param bearer of the last to ask for it, from level 2 on. Without it, the client's {@link Note#TOKEN} counts.
      */
-    record Terms(long timeoutNanos, long ticket, @Nullable Value value) {}
+    record Terms(
+            long timeoutNanos,
+            long ticket,
+            @Nullable Value value,
+            @Nullable Bearer bearer) {
+        Terms(long timeoutNanos, long ticket, @Nullable Value value) {
+            this(timeoutNanos, ticket, value, null);
+        }
+    }
 
     /**
      * The client's saved request {@code seq}, while it is the first, has had its place in the queue since that logical time.

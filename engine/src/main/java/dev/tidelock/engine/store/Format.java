@@ -77,6 +77,9 @@ public final class Format {
     static final int ORPHAN_WITH_CHUNKS = 55;
     static final int UNSEAL = 56;
 
+    // From level 2 on.
+    static final int AWAIT_WITH_TOKEN = 63;
+
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;
     static final int CONCATENATE = 76;

@@ -6,6 +6,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Json;
@@ -123,8 +124,8 @@ public final class RecordReader {
             case Format.STEPS -> new Effect.Steps(number());
             case Format.RETURNS -> new Effect.Returns(small() != 0);
             case Format.DONE -> new Effect.Done(end(), small(), number());
-            case Format.AWAIT ->
-                new Effect.Await(end(), small(), number(), number(), new Effect.Terms(number(), number(), value()));
+            case Format.AWAIT, Format.AWAIT_WITH_TOKEN ->
+                new Effect.Await(end(), small(), number(), number(), terms(tag == Format.AWAIT_WITH_TOKEN));
             case Format.SINCE, Format.SINCE_ARRIVAL ->
                 new Effect.Since(end(), small(), number(), number(), tag == Format.SINCE_ARRIVAL);
             case Format.TIME -> new Effect.Time(number());
@@ -308,6 +309,10 @@ public final class RecordReader {
 
     private int small() throws IOException {
         return Math.toIntExact(number());
+    }
+
+    private Effect.Terms terms(boolean withToken) throws IOException {
+        return new Effect.Terms(number(), number(), value(), withToken ? new Bearer(number(), number()) : null);
     }
 
     private static Effect expiryOrNote(int end, long key, long number) {

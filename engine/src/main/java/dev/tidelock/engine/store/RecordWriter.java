@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -139,9 +140,14 @@ public final class RecordWriter {
             case Effect.Time time -> numbers(Format.TIME, time.nanos());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
             case Effect.Await await -> {
-                numbers(Format.AWAIT, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
+                Bearer bearer = await.terms().bearer();
+                int tag = bearer == null ? Format.AWAIT : Format.AWAIT_WITH_TOKEN;
+                numbers(tag, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
                 numbers(await.terms().timeoutNanos(), await.terms().ticket());
                 value(await.terms().value());
+                if (bearer != null) {
+                    numbers(bearer.id(), bearer.expiresMillis());
+                }
             }
             case Effect.Since since -> {
                 numbers(since.onArrival() ? Format.SINCE_ARRIVAL : Format.SINCE, since.end(), since.lane());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
@@ -114,11 +115,13 @@ class StoredFormatsTest {
                 .hasMessageContaining("format " + (Format.VERSION + 1));
     }
 
-    /** No release's sample has a note yet. */
+    /** No release's sample has a note or a token yet. */
     private static List<Effect> everyEffect() {
         return Stream.concat(
                         Samples.effects(Format.VERSION).stream(),
                         Stream.of(
+                                new Effect.Await(
+                                        1, 0, 2, 9, new Effect.Terms(5, 0, null, new Bearer(Long.MAX_VALUE, 7))),
                                 new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
                                 new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
                 .toList();

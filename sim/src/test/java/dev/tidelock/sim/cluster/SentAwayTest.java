@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A reader behind a lossy that is redirected, or whose token ends. */
@@ -148,6 +149,25 @@ class SentAwayTest {
         Service back = new Service(cluster, "out");
         back.takeAll(3);
         assertThat(back.hears()).containsExactly("opened at 3 after done 0", "1 completed", "2 completed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1 CONFLICT", "1, 1 completed"})
+    void eachOfANamesSavedTakesEndsWithItsOwnToken(int revoked, String first) throws IOException {
+        for (int index = 0; index < 2; index++) {
+            Session reader = cluster.open("out").session;
+            reader.authorize(new Bearer(TOKEN + index, Long.MAX_VALUE));
+            reader.take(index + 1, Session.NO_TIMEOUT);
+            cluster.run(5);
+        }
+        cluster.change(TAP, "in=1 out=2").finish();
+        cluster.restart(2);
+        cluster.hostOf("out").machine.revokedToken = TOKEN + revoked;
+        cluster.run(1000);
+        assertThat(put().hears()).containsExactly("1 completed");
+        Service again = cluster.open("out");
+        again.session.recall(1);
+        assertThat(again.hears()).containsExactly(first);
     }
 
     @Test
