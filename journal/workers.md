@@ -82,5 +82,5 @@ running handlers, and then up to 5 s for their reports. A handler must therefore
 
 A worker's names are `tmp-ephemeral-` and a UUID, so its token needs `--client 'tmp-*'`. The cluster erases such a name 10 s after its last session, or sooner to make room for
 another client, and keeps nothing of it. The exception is a name that holds an item without a job's `ticket` and `job`, which stays for [`collect`](../docs/cli.md#a-client-that-is-gone).
-No other client's name expires. A worker that comes back after its erasure puts again only the reports that had not arrived. A port knows that of its last 256 erased workers, though
-a change may clear them. Any other drops its unanswered reports, so one that had not arrived costs its job the lease and a try.
+No other client's name expires. A worker that comes back after its erasure puts again only the reports that had not arrived. A port knows that of its erased workers
+[for a lease](bugs/erased-worker-repeats-report.md#how-long-the-number-is-kept). Any other drops its unanswered reports, so one that had not arrived costs its job the lease and a try.

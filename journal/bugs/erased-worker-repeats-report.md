@@ -12,3 +12,12 @@ A worker that was away for 10 s lost its name, and put its unanswered reports ag
 
 A gRPC client whose own name had a worker's form also expired, which no promise allowed. `open` now says `ephemeral`, which is saved with the name, and the form
 means nothing to a server. The test is in `BlankClientsTest`.
+
+## How long the number is kept
+
+A review of the journal showed what 256 cost: when a site with more workers was cut off for 10 s, their finished jobs ran again. A change dropped even those 256, if the port had no other client.
+
+`ErasedWorkers` now keeps each for at least the lease, and at least an hour, since the buffer may be on another shard. After that no report counts. They take 104 bytes each, within a 32nd of the
+shard's memory and 65,536 to a port, and a change passes them on. The test is `ErasedWorkersTest`.
+
+Finite memory must forget some worker. Two runs then differ only in whether its report had arrived: putting it again doubles it in one, and dropping it runs the job again in the other. It is dropped.

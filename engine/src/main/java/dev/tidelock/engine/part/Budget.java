@@ -161,6 +161,11 @@ public final class Budget {
         return tombstones * Account.TOMBSTONE_BYTES < limitBytes / 16;
     }
 
+    /** These count as tombstones, and leave half of the room to the real ones. */
+    public boolean hasRoomForErasedWorker() {
+        return tombstones * Account.TOMBSTONE_BYTES < limitBytes / 32;
+    }
+
     /** For a deployment whose contents take so many bytes here. What a move or a change brings may pass the limit until it is sealed. */
     public Space space(long usedBytes) {
         return new Space(

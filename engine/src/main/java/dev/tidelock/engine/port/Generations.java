@@ -34,11 +34,13 @@ final class Generations {
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
+    private final ErasedWorkers erasedWorkers;
 
     Generations(PortEnd port) {
         this.port = port;
         this.context = port.region.context;
         this.stored = port.store.generations();
+        this.erasedWorkers = new ErasedWorkers(port);
         port.region.part.account.countTombstones(stored.weight());
     }
 
@@ -79,7 +81,7 @@ final class Generations {
 
     /** The lane is about to be erased behind its session, which may come back to ask how far it had got. */
     void noteExpiry(ClientLane lane) {
-        lane.part.write(new Effect.Expiry(port.store.index(), key(lane.ledger.client(), of(lane)), lane.position()));
+        erasedWorkers.add(key(lane.ledger.client(), of(lane)), lane.position());
     }
 
     boolean isPinned(ClientLane lane) {

@@ -332,11 +332,7 @@ public final class PortSession implements Session {
         }
         ClientLane left = lane;
         close();
-        if (left != null
-                && detached
-                && (stream || hasTicket())
-                && !onlooker
-                && context.host.door().openNanos() == 0) {
+        if (left != null && detached && stream && context.host.door().openNanos() == 0) {
             left.port.awaited.await(left, 1);
         }
     }

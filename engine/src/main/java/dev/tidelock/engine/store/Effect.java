@@ -95,7 +95,12 @@ public sealed interface Effect {
     record Ephemeral(int end, int lane) implements Effect {}
 
     /** An ephemeral writer was erased with that next seq. {@code key} is a hash, and only the latest keys are kept. */
-    record Expiry(int end, long key, long nextSeq) implements Effect {}
+    record Expiry(int end, long key, long nextSeq) implements Effect {
+        /** Drops all others. Release 0.4.0 keeps it as one that it never finds. */
+        public static Expiry keepLatest(int end, int count) {
+            return new Expiry(end, count, 0);
+        }
+    }
 
     /**
      * Sets a number that a port keeps of a client, or erases it with 0. It is never negative. It is stored as an {@link Expiry} with a

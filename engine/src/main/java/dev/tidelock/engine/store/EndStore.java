@@ -127,7 +127,7 @@ public final class EndStore {
 
     /** Whether this is a port that has something of its clients to pass on. */
     public boolean remembersClients() {
-        return !ledgers.isEmpty() || (generations != null && generations.hasTombstones());
+        return !ledgers.isEmpty() || (generations != null && generations.remembersErasedNames());
     }
 
     public Items items() {

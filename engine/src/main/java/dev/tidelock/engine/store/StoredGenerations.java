@@ -13,7 +13,10 @@ public final class StoredGenerations {
     public static final int TOMBSTONES = 1024;
 
     /** So few that they count as part of the port, and not against the shard's memory. */
-    private static final int EXPIRIES = 256;
+    public static final int ASSURED_EXPIRIES = 256;
+
+    /** A leader of release 0.4.0 drops none, so each copy must. */
+    private static final int MOST_EXPIRIES = 1 << 16;
 
     /** How many tombstones take the memory of one page of names. */
     private static final int TOMBSTONES_PER_PAGE = 40;
@@ -59,17 +62,23 @@ public final class StoredGenerations {
         return tombstones.size();
     }
 
+    public int expiries() {
+        return expiries.size();
+    }
+
     public FormerNames former() {
         return former;
     }
 
-    /** The memory that its tombstones and former names take, counted in tombstones. */
+    /** The memory that its tombstones, expiries and former names take, counted in tombstones. */
     public long weight() {
-        return tombstones.size() + (long) former.pages() * TOMBSTONES_PER_PAGE;
+        return tombstones.size()
+                + Math.max(0, expiries.size() - ASSURED_EXPIRIES)
+                + (long) former.pages() * TOMBSTONES_PER_PAGE;
     }
 
-    boolean hasTombstones() {
-        return !tombstones.isEmpty();
+    boolean remembersErasedNames() {
+        return !tombstones.isEmpty() || !expiries.isEmpty();
     }
 
     void set(Effect.Generation generation) {
@@ -93,8 +102,10 @@ public final class StoredGenerations {
     }
 
     void add(Effect.Expiry expiry) {
-        expiries.putLast(expiry.key(), expiry);
-        if (expiries.size() > EXPIRIES) {
+        if (expiry.nextSeq() > 0) {
+            expiries.putLast(expiry.key(), expiry);
+        }
+        while (expiries.size() > (expiry.nextSeq() > 0 ? MOST_EXPIRIES : expiry.key())) {
             expiries.pollFirstEntry();
         }
     }

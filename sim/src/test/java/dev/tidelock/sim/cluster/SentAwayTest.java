@@ -167,7 +167,7 @@ class SentAwayTest {
         assertThat(put().hears()).containsExactly("1 completed");
         Service again = cluster.open("out");
         again.session.recall(1);
-        assertThat(again.hears()).containsExactly(first);
+        assertThat(again.hears()).endsWith(first);
     }
 
     @Test

@@ -18,6 +18,8 @@ final class Service implements Caller {
     final List<Long> steps = new ArrayList<>();
     boolean congested;
     boolean repeatsTakes;
+    long generation;
+    long erasedAt;
 
     private final Lockstep cluster;
     private final List<Long> completedMillis = new ArrayList<>();
@@ -142,6 +144,16 @@ final class Service implements Caller {
     @Override
     public boolean isCongested() {
         return congested;
+    }
+
+    @Override
+    public void joined(long current) {
+        generation = current;
+    }
+
+    @Override
+    public void erased(long nextSeq) {
+        erasedAt = nextSeq;
     }
 
     @Override
