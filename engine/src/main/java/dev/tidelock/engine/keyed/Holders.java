@@ -1,18 +1,21 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.port.PortEnd;
-import dev.tidelock.engine.port.Taker;
+import dev.tidelock.engine.end.Taker;
+import dev.tidelock.model.End;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds out which clients a step gave a job to, and keeps them from its next attempt if its lease ends. Nothing of it is saved. */
 final class Holders {
-    private final List<PortEnd> outputs;
+    private final List<OwnEnd> ends;
 
     /** The takers of each job that steps have taken and that is not leased yet, oldest first. */
     private final Deque<List<Taker>> taken = new ArrayDeque<>();
@@ -22,13 +25,12 @@ final class Holders {
     private List<Taker> latest = new ArrayList<>(1);
     private long latestStepId;
 
-    /** @param outputs the part's output ports */
-    Holders(Region work, List<PortEnd> outputs) {
-        this.outputs = outputs;
-        outputs.stream()
-                .filter(port -> port.region.equals(work))
+    /** @param ends the part's */
+    Holders(Region work, List<OwnEnd> ends) {
+        this.ends = ends;
+        outputs(work.own.ends)
                 .forEach(port ->
-                        port.onTake.add((taker, stepId) -> takersIn(stepId).add(taker)));
+                        port.watchTakes((taker, stepId) -> takersIn(stepId).add(taker)));
     }
 
     void noteTaken(long stepId) {
@@ -48,13 +50,17 @@ final class Holders {
     /** To be called before the expired jobs are offered again. */
     void askSuspectsAgain() {
         if (suspectsAllWorkers) {
-            outputs.stream().flatMap(Taker::workersAt).forEach(suspects::add);
+            outputs(ends).flatMap(Taker.Port::workers).forEach(suspects::add);
         }
         if (!suspects.isEmpty()) {
             suspects.forEach(Taker::askAgain);
             suspects.clear();
         }
         suspectsAllWorkers = false;
+    }
+
+    private static Stream<Taker.Port> outputs(List<? extends LiveEnd> ends) {
+        return ends.stream().filter(end -> end.kind() == End.Kind.TAKE).map(Taker.Port.class::cast);
     }
 
     /** A step's ends are applied one after the other, in any order. */

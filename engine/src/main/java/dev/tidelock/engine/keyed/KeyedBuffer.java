@@ -11,12 +11,10 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Timers;
-import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
@@ -89,12 +87,7 @@ public final class KeyedBuffer extends Region {
                     hide(store.inner.get(queues.size()))));
         }
         table = new Table(store, part, queues, this::stir);
-        kind = Kind.of(
-                table,
-                ends.stream()
-                        .filter(end -> end.kind() == End.Kind.TAKE)
-                        .map(PortEnd.class::cast)
-                        .toList());
+        kind = Kind.of(table, ends);
         rightOfWay = new RightOfWay(
                 IntStream.range(0, store.inputs())
                         .filter(kind::takesResults)

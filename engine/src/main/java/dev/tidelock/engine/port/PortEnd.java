@@ -8,6 +8,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
+import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.store.Effect;
@@ -27,10 +28,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
-public final class PortEnd extends OwnEnd {
+public final class PortEnd extends OwnEnd implements Taker.Port {
 
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
@@ -58,8 +60,7 @@ public final class PortEnd extends OwnEnd {
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
 
-    /** Told of each take that gets an item in a single step, with that step's id. */
-    public final List<ObjLongConsumer<Taker>> onTake = new ArrayList<>(0);
+    private final List<ObjLongConsumer<Taker>> onTake = new ArrayList<>(0);
 
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
@@ -205,7 +206,7 @@ public final class PortEnd extends OwnEnd {
         ClientLane lane = (ClientLane) requireNonNull(use.lane());
         lane.settled(use.index(), effect, durable);
         if (!onTake.isEmpty() && effect.value() != null) {
-            Taker taker = new Taker(this, lane.id, lane.waiting.count() > 0);
+            Taker taker = new JobHolder(this, lane.id, lane.waiting.count() > 0);
             onTake.forEach(watcher -> watcher.accept(taker, use.stepId()));
         }
         super.applied(use, effect, durable);
@@ -215,6 +216,18 @@ public final class PortEnd extends OwnEnd {
     public void applied(Hold use, Effect.Run run, long itemBytes, boolean durable) {
         ((ClientLane) requireNonNull(use.lane())).settled(use.index(), run, durable);
         super.applied(use, run, itemBytes, durable);
+    }
+
+    @Override
+    public void watchTakes(ObjLongConsumer<Taker> watcher) {
+        onTake.add(watcher);
+    }
+
+    @Override
+    public Stream<Taker> workers() {
+        return lanes().stream()
+                .filter(lane -> !savesRequests() && lane.position() > 1 && EphemeralNames.isEphemeral(lane))
+                .map(lane -> new JobHolder(this, lane.id, true));
     }
 
     @Override

@@ -1,22 +1,15 @@
 package dev.tidelock.engine.port;
 
+import dev.tidelock.engine.end.Taker;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A client that may hold a job. It names its lane by number, so that it keeps no erased one in memory.
  *
  * @param askedAhead whether it had another take waiting when it got the job
  */
-public record Taker(PortEnd port, int laneId, boolean askedAhead) {
-    /** The port's workers that can be asked again unnoticed, since they repeat by themselves and no step relies on their absence. */
-    public static Stream<Taker> workersAt(PortEnd port) {
-        return port.lanes().stream()
-                .filter(lane -> !port.savesRequests() && lane.position() > 1 && EphemeralNames.isEphemeral(lane))
-                .map(lane -> new Taker(port, lane.id, true));
-    }
-
-    /** The job's lease has ended, so the client may be gone. Its takes get no item until it repeats them. */
+record JobHolder(PortEnd port, int laneId, boolean askedAhead) implements Taker {
+    @Override
     public void askAgain() {
         ClientLane lane = port.lane(laneId);
         if (lane == null || !isSuspect(lane)) {
