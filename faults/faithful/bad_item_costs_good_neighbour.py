@@ -2,7 +2,8 @@
 """Only the item at fault is blamed, also if a bad item is stored behind a good one.
 
 A pool of numbers holds 1 and, by mistake, "x". Twenty texts are put to be added to its items. The 1 must not become a
-dead letter. `--control` stores 2 in place of the "x".
+dead letter. `--control` stores 2 in place of the "x". With `--told`, a later filter takes only numbers.
+`--meant texts` sends the same requests for a user who joins texts, and stored the 1 by mistake. It must then go.
 """
 
 import time
@@ -13,16 +14,16 @@ BODY = '(in, add, out) { fifo<10>(in, pool) binop<"a + b">(add, pool, sum) fifo<
 
 
 def case() -> Verdict:
-    args = options(control=False)
+    args = options(control=False, told=False, meant=("numbers", "texts"))
     with Cluster(1, heap="256m") as c:
-        c.deploy("c", BODY, parts="import reo.binop;")
+        c.deploy("c", BODY.replace("sum) ", 's) filter<"value > 0">(s, sum) ') if args.told else BODY, parts="import reo.binop;")
         c.put("c/in", "writer", 1, 1).check()
         c.put("c/in", "writer", 2, 2 if args.control else "x").check()
         for seq in range(1, 21):
             c.put("c/add", "bad", seq, "1", timeoutMs=200)
             time.sleep(0.05)
         dead = c.drain("c/dead-letter")[0]
-    return 1 not in dead, f"the dead letters are {dead}"
+    return (1 in dead) == (args.meant == "texts"), f"the dead letters are {dead}"
 
 
 run(case)

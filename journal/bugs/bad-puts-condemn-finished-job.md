@@ -9,6 +9,6 @@ That also shows a good job behind a bad one at `work`, which was never seen whil
 
 **Not chosen.** With no sample at all, one bad group would block a full `join`.
 
-**Cost.** If every place of a `jobs` holds a bad result, and the expression has never succeeded, nothing can show that the puts are good. They are refused, with the cause, until a `purge`. The same holds for a group's partner that is not yet put.
+**Cost.** A buffer that was full of bad items [then had good puts refused](bad-items-fill-keyed-buffer.md).
 
 **Test.** `BlameTest`.

@@ -1,12 +1,14 @@
 package dev.tidelock.automaton.search;
 
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -107,6 +109,44 @@ final class Alternatives {
             addResult(expression, choices.stream().map(List::getLast).toList(), results);
         }
         return results.list();
+    }
+
+    /** Whether a later expression would surely fail, if the failed one gave that result instead. */
+    boolean failsLater(Evaluation evaluation, Value result) {
+        int atom = evaluation.atom();
+        int rule = failed == null ? Circuit.NONE : failed.colouring.mode[atom];
+        if (circuit.kind[atom] != Kind.RULES || rule < 0) {
+            return circuit.kind[atom] == Kind.TRANSFORMER && failsFrom(circuit.firstOutput[atom], result, new BitSet());
+        }
+        return circuit.rules(atom).rows[rule].rule.outputs().stream()
+                .anyMatch(output -> output.term() instanceof Term.Cel cel
+                        && cel.arguments().equals(evaluation.terms())
+                        && cel.expression().equals(evaluation.expression().text())
+                        && failsFrom(circuit.firstOutput[atom] + output.target(), result, new BitSet()));
+    }
+
+    /** It follows only channels that have no choice. */
+    private boolean failsFrom(int output, Value value, BitSet reached) {
+        effort.spend(1);
+        int node = circuit.nodeOf[output];
+        if (reached.get(node) || reached.cardinality() == MOST_DEPTH) {
+            return false;
+        }
+        reached.set(node);
+        return Arrays.stream(circuit.readers[node]).anyMatch(wire -> {
+            int atom = circuit.atomOf[wire];
+            try {
+                Value passed = switch (circuit.kind[atom]) {
+                    case SYNC -> value;
+                    case FILTER -> circuit.expression(atom).holds(effort, value) ? value : null;
+                    case TRANSFORMER -> circuit.expression(atom).apply(effort, value);
+                    default -> null;
+                };
+                return passed != null && failsFrom(circuit.firstOutput[atom], passed, reached);
+            } catch (ExpressionException _) {
+                return true;
+            }
+        });
     }
 
     private void addResult(Expression expression, List<Option> arguments, Options results) {

@@ -130,6 +130,7 @@ final class Blame {
         Alternatives alternatives = new Alternatives(flow, blamed, ends::sample);
         Evaluation failed = doubt.evaluation();
         List<Integer> inTheWay = alternatives.results(failed.atom(), failed.expression(), failed.terms()).stream()
+                .filter(success -> !alternatives.failsLater(failed, success.value()))
                 .map(success -> doubt.suspects().stream()
                         .filter(end -> !success.kept().get(end))
                         .toList())

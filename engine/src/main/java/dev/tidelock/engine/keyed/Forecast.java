@@ -9,10 +9,12 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * Tells what a join or jobs would give for items that are yet to come, as evidence for blame. What partners and workers will add
- * is taken from its present output, so that it is no evidence against that.
+ * is taken from its present output, so that it is no evidence against that, unless the item is {@link Retyped}.
  */
 public final class Forecast {
     private static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
@@ -30,16 +32,43 @@ public final class Forecast {
     }
 
     public static List<Value> of(Primitive.Keyed buffer, Value present, int input, List<Value> items) {
-        var newest = items.stream()
+        List<Value> newest = items.stream()
                 .skip(Math.max(0, items.size() - 1 - MOST_COPIED_BYTES / inputs(buffer) / present.size()))
-                .filter(item -> !item.opaque());
-        if (buffer instanceof Primitive.Jobs) {
-            return newest.map(job -> replace(present, "job", WHOLE_FIELD, job)).toList();
-        }
-        Keys keys = new Keys(buffer.key());
-        return newest.map(item ->
-                        replace(replace(present, "key", WHOLE_FIELD, Value.json(keys.of(item))), "items", input, item))
+                .filter(item -> !item.opaque())
                 .toList();
+        String place = buffer instanceof Primitive.Jobs ? "/job" : "/items/" + input;
+        return Stream.concat(
+                        newest.stream().map(item -> with(buffer, present, input, item)),
+                        newest.reversed().stream()
+                                .flatMap(
+                                        item -> Retyped.of(present, place, item)
+                                                .map(output -> with(buffer, output, input, item))
+                                                .stream())
+                                .limit(1))
+                .toList();
+    }
+
+    /** The group of the newest items, by input, if several inputs have one. */
+    public static Stream<Value> together(Primitive.Keyed buffer, Value present, SortedMap<Integer, List<Value>> items) {
+        Value group = present;
+        int filled = 0;
+        for (var waiting : items.entrySet()) {
+            if (!waiting.getValue().isEmpty()
+                    && !waiting.getValue().getLast().opaque()
+                    && (filled < 2 || group.size() < present.size() + MOST_COPIED_BYTES)) {
+                group = with(buffer, group, waiting.getKey(), waiting.getValue().getLast());
+                filled++;
+            }
+        }
+        return filled > 1 ? Stream.of(group) : Stream.empty();
+    }
+
+    private static Value with(Primitive.Keyed buffer, Value output, int input, Value item) {
+        if (buffer instanceof Primitive.Jobs) {
+            return replace(output, "job", WHOLE_FIELD, item);
+        }
+        Value key = Value.json(new Keys(buffer.key()).of(item));
+        return replace(replace(output, "key", WHOLE_FIELD, key), "items", input, item);
     }
 
     /** The object with another value in a field, or at an index of that field's list. */

@@ -20,10 +20,13 @@ import dev.tidelock.model.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Renews the {@link Sample}s of a part's sources after a refusal whose fault could not be told. It follows the items' way backwards: to
@@ -130,12 +133,16 @@ final class Sampler {
         }
         Value present = given.at(given.start());
         Primitive.Keyed definition = buffer.store.definition;
-        return AwaitedItems.all(
-                IntStream.range(0, Forecast.inputs(definition))
-                        .mapToObj(input -> through(buffer, input, depth)
-                                .map(items -> Forecast.of(definition, present, input, items)))
-                        .toList(),
-                scatter);
+        SortedMap<Integer, List<Value>> waiting = new TreeMap<>();
+        List<AwaitedItems> singly = IntStream.range(0, Forecast.inputs(definition))
+                .mapToObj(input -> through(buffer, input, depth).map(items -> {
+                    waiting.put(input, items);
+                    return Forecast.of(definition, present, input, items);
+                }))
+                .toList();
+        return AwaitedItems.all(singly, scatter)
+                .map(outputs -> Stream.concat(outputs.stream(), Forecast.together(definition, present, waiting))
+                        .toList());
     }
 
     private AwaitedItems through(KeyedBuffer buffer, int input, int depth) {

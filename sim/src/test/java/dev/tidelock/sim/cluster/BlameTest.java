@@ -126,6 +126,23 @@ class BlameTest {
         assertThat(booking.booked.taken).containsExactly(json("3"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "filter<\"value > 0\">(s, c)",
+                "transformer<\"[value]\">(s, t) transformer<\"value[0] * 1\">(t, c)"
+            })
+    void aLaterExpressionShowsThatBadPutsAndABadItemWouldNotDoEither(String later) {
+        Booking booking = new Booking(DIRECT + "binop<\"a + b\">(a, b, s) " + later);
+        booking.free("1", "'x'");
+
+        booking.request("'1'", 20);
+        booking.request("10", 1);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).containsExactly(json("11"));
+    }
+
     @Test
     void putsThatSuitNoItemOfThePoolCostNone() {
         Booking booking = new Booking(DIRECT + binop("a.n + b.n"));
@@ -246,6 +263,48 @@ class BlameTest {
         booking.request("1", 12);
 
         assertThat(booking.booked.taken).containsExactly(json("3"));
+    }
+
+    /** Each has one place, and adds a put to twice the item. */
+    static Stream<String> keyedPools() {
+        return Stream.of(
+                        "sync(free, x[1]) sync(free, x[2]) join<\"0\", \"1d\", 1>(x[1..2], b, o) "
+                                + binop("a + b.items[0] + b.items[1]"),
+                        "jobs<\"\", \"1d\", 1, 1>(free, w, r, b, o) transformer<\"{'ticket': value.ticket, 'value': value.job + value.job}\">(w, r) "
+                                + binop("a + b.value"))
+                .map(pool -> "sync(request, a) syncdrain(o, o) " + pool);
+    }
+
+    @ParameterizedTest
+    @MethodSource("keyedPools")
+    void aKeyedBufferThatIsFullOfBadItemsLetsGoodOnesIn(String pool) {
+        Booking booking = new Booking(pool);
+        booking.free("'x'", "2");
+
+        booking.request("1", 14);
+
+        assertThat(booking.booked.taken).containsExactly(json("5"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("keyedPools")
+    void andOneThatIsFullOfGoodOnesKeepsThem(String pool) {
+        Booking booking = new Booking(pool);
+        booking.free("1", "2");
+
+        booking.request("'x'", 40);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+    }
+
+    @Test
+    void whatWaitsAtAllInputsOfAJoinIsTriedTogether() {
+        Booking booking = new Booking(keyedPools().findFirst().orElseThrow());
+        booking.free("0.5", "2");
+
+        booking.request("1", 14);
+
+        assertThat(booking.booked.taken).containsExactly(json("5"));
     }
 
     @Test
