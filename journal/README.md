@@ -14,6 +14,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Buffers with keys and time](keyed-buffers.md): `delay`, `join` and `jobs`.
 - [Blaming the item at fault](blaming-the-item-at-fault.md): which item pays when an expression fails.
 - [The prices of functions](prices-of-functions.md): how every CEL function is held to its charge, and numbers to one order.
+- [Numbers that a double would round](long-numbers.md): how expressions keep every digit.
 - [Where unpinned nodes go](placement.md): cutting the fewest wires.
 
 ## Steps across shards

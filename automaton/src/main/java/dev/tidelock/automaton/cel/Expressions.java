@@ -126,8 +126,10 @@ public final class Expressions {
     private static Expression plan(Source source) throws CelValidationException, CelEvaluationException {
         CelCompilerBuilder compiler = CEL.toCompilerBuilder();
         source.variables().forEach(variable -> compiler.addVar(variable, SimpleType.DYN));
+        var built = compiler.build();
+        CelAbstractSyntaxTree parsed = built.parse(source.expression()).getAst();
         CelAbstractSyntaxTree tree =
-                compiler.build().compile(source.expression()).getAst();
+                built.check(LongLiterals.keptIn(parsed, source.expression())).getAst();
         CelNavigableAst.fromAst(tree)
                 .getRoot()
                 .allNodes()

@@ -9,6 +9,7 @@ import dev.cel.extensions.CelListsExtensions;
 import dev.cel.extensions.CelMathExtensions;
 import dev.cel.extensions.CelStringExtensions;
 import dev.cel.runtime.CelFunctionBinding;
+import dev.tidelock.model.LongNumbers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -40,6 +42,7 @@ final class Extensions {
         @Override
         protected int doHash(Object value) {
             return switch (value) {
+                case Number number when Operators.mayBeRounded(number) -> Objects.hashCode(LongNumbers.value(number));
                 case Number number -> Double.hashCode(number.doubleValue() + 0.0);
                 case List<?> list -> list.stream().mapToInt(this::hash).reduce(1, (sum, next) -> 31 * sum + next);
                 case Map<?, ?> map -> map.values().stream().mapToInt(this::hash).sum();
@@ -128,6 +131,7 @@ final class Extensions {
         var text = new StringJoiner(separator);
         for (Object element : list) {
             switch (element) {
+                case Double real -> text.add(LongNumbers.text(real));
                 case String _, Number _, Boolean _, Instant _ -> text.add(element.toString());
                 default -> throw new IllegalArgumentException("List elements must be strings");
             }

@@ -14,6 +14,7 @@ import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.JsonScanner;
+import dev.tidelock.model.LongNumbers;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -46,6 +47,7 @@ public final class Items {
     private static final int SAFE_DIGITS = 18;
 
     private static final int CHARACTERS_PER_VALUE = 32;
+    private static final int VALUES_PER_LONG_NUMBER = 8;
     private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
 
     /**
@@ -135,7 +137,8 @@ public final class Items {
             return tree(item).root() instanceof Map<?, ?> map ? map.get(name) : null;
         }
         Object content = scan(item, name);
-        if (content instanceof Number
+        if (content instanceof Long
+                || (content instanceof Double real && LongNumbers.keptText(real) == null)
                 || content instanceof Boolean
                 || (content instanceof String text && text.length() <= MAX_KEPT_CHARACTERS)) {
             item.keepDecoded(new Field(name, content));
@@ -268,7 +271,16 @@ public final class Items {
     }
 
     private static int values(Object content) {
-        return content instanceof String text ? 1 + text.length() / CHARACTERS_PER_VALUE : 1;
+        return switch (content) {
+            case String text -> 1 + text.length() / CHARACTERS_PER_VALUE;
+            case Double real
+            when LongNumbers.keptText(real) != null -> {
+                String digits = LongNumbers.text(real);
+                yield Math.min(VALUES_PER_LONG_NUMBER, digits.length() / 2 - 1)
+                        + digits.length() / CHARACTERS_PER_VALUE;
+            }
+            default -> 1;
+        };
     }
 
     /** The value at which the parser stands, without its contents. */
@@ -278,12 +290,12 @@ public final class Items {
             case START_ARRAY -> new Elements();
             case VALUE_NUMBER_INT -> {
                 if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-                    yield parser.getDoubleValue();
+                    yield LongNumbers.ofInteger(parser.getText());
                 }
                 yield parser.getLongValue();
             }
             // Adding zero turns -0.0 into 0.0, so that items which are the same give the same results.
-            case VALUE_NUMBER_FLOAT -> parser.getDoubleValue() + 0.0;
+            case VALUE_NUMBER_FLOAT -> LongNumbers.of(parser.getText(), parser.getDoubleValue() + 0.0);
             case VALUE_STRING -> parser.getText();
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             case VALUE_NULL -> NullValue.NULL_VALUE;
@@ -332,7 +344,7 @@ public final class Items {
             case Boolean truth -> json.writeBoolean(truth);
             case Long whole -> json.writeNumber(whole);
             case UnsignedLong whole -> json.writeNumber(whole.bigIntegerValue());
-            case Double real when Double.isFinite(real) -> json.writeNumber(real);
+            case Double real when LongNumbers.hasValue(real) -> json.writeNumber(LongNumbers.text(real));
             case String text -> json.writeString(text);
             case CelByteString binary -> json.writeBinary(binary.toByteArray());
             case Instant instant -> json.writeString(instant.toString());

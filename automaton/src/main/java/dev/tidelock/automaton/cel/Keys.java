@@ -1,19 +1,14 @@
 package dev.tidelock.automaton.cel;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.primitives.UnsignedLong;
-import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.LongNumbers;
 import dev.tidelock.model.Value;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +20,6 @@ public final class Keys {
     private static final String UNKNOWN = "null";
 
     private static final int MOST_KEPT_CHARACTERS = 256;
-
-    /** From here on one double stands for several integers, which must not share a key. */
-    private static final double ROUNDED_FROM = 0x1p53;
-
-    private static final double BEYOND_LONG = 0x1p63;
 
     private record Found(Expression expression, String key) {}
 
@@ -50,7 +40,7 @@ public final class Keys {
                     .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readTree(name);
             Object key = Items.tree(Value.json(name)).root();
-            return isRounded(key) ? digits(name.strip()) : Objects.requireNonNullElse(text(key), quoted(name));
+            return Objects.requireNonNullElse(text(key), quoted(name));
         } catch (IOException _) {
             return quoted(name);
         }
@@ -72,7 +62,7 @@ public final class Keys {
         }
         Object picked = pick(item);
         Object result = picked == null ? expression.evaluate(effort, item) : picked;
-        String key = isRounded(result) ? digits((Double) result, effort, item) : text(result);
+        String key = text(result);
         if (key == null) {
             throw new ExpressionException(expression.text(), "a key must be a string or a number");
         }
@@ -80,48 +70,6 @@ public final class Keys {
             item.keepDecoded(new Found(expression, key));
         }
         return key;
-    }
-
-    private static boolean isRounded(Object result) {
-        return result instanceof Double real && Double.isFinite(real) && Math.abs(real) >= ROUNDED_FROM;
-    }
-
-    /** Those of the item's number that the result was rounded from. If several round alike, the expression picks one of them as strings. */
-    private String digits(double result, Effort effort, Value item) throws ExpressionException {
-        Set<String> sources = new HashSet<>();
-        ByteString quoted = ByteString.EMPTY;
-        int copied = 0;
-        try (JsonParser parser = Items.parser(item)) {
-            for (JsonToken token; (token = parser.nextToken()) != null; ) {
-                if (token.isNumeric() && parser.getDoubleValue() == result) {
-                    String source = parser.getText();
-                    sources.add(source);
-                    int start = (int) parser.currentTokenLocation().getByteOffset();
-                    quoted = quoted.concat(item.bytes().substring(copied, start))
-                            .concat(ByteString.copyFromUtf8(quoted(source)));
-                    copied = start + parser.getTextLength();
-                }
-            }
-        } catch (IOException e) {
-            throw new ExpressionException(expression.text(), String.valueOf(e.getMessage()));
-        }
-        if (sources.stream().map(Keys::digits).distinct().limit(2).count() < 2) {
-            return sources.stream()
-                    .findAny()
-                    .map(Keys::digits)
-                    .orElse(Objects.requireNonNullElse(text(result), digits(Double.toString(result))));
-        }
-        Value withStrings = new Value(quoted.concat(item.bytes().substring(copied)), false);
-        if (expression.evaluate(effort, withStrings) instanceof String picked && sources.contains(picked)) {
-            return digits(picked);
-        }
-        throw new ExpressionException(
-                expression.text(),
-                "the key is computed from one of several numbers that round alike; send them as strings");
-    }
-
-    private static String digits(String number) {
-        return new BigDecimal(number).stripTrailingZeros().toPlainString();
     }
 
     private @Nullable Object pick(Value item) {
@@ -137,9 +85,8 @@ public final class Keys {
         return switch (result) {
             case String text -> quoted(text);
             case Long _, UnsignedLong _ -> result.toString();
-            case Double real
-            when Math.abs(real) < BEYOND_LONG ->
-                real == Math.rint(real) ? Long.toString(real.longValue()) : real.toString();
+            case Double real when Math.abs(real % 1) > 0 && LongNumbers.keptText(real) == null -> real.toString();
+            case Double real -> Objects.toString(LongNumbers.value(real), null);
             default -> null;
         };
     }

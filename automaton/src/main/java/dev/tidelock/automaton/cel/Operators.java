@@ -1,10 +1,13 @@
 package dev.tidelock.automaton.cel;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
+import dev.cel.common.exceptions.CelNumericOverflowException;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelStandardFunctions;
-import java.math.BigDecimal;
+import dev.tidelock.model.LongNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +45,18 @@ final class Operators {
                 "double",
                 CelFunctionBinding.from("string_to_double", String.class, Operators::parse),
                 CelFunctionBinding.from("double_to_double", Double.class, real -> real));
+        replace(
+                "string",
+                CelFunctionBinding.from("double_to_string", Double.class, LongNumbers::text),
+                CelFunctionBinding.from("string_to_string", String.class, text -> text));
+        replace(
+                "int",
+                CelFunctionBinding.from("double_to_int64", Double.class, Operators::toInt),
+                CelFunctionBinding.from("int64_to_int64", Long.class, whole -> whole));
+        replace(
+                "uint",
+                CelFunctionBinding.from("double_to_uint64", Double.class, Operators::toUint),
+                CelFunctionBinding.from("uint64_to_uint64", UnsignedLong.class, whole -> whole));
         // Each extension claims the name, so a list whose type was not known would be given to the one for strings.
         replace(
                 "reverse",
@@ -83,6 +98,7 @@ final class Operators {
                 numbers(id + "_uint64_int64", UnsignedLong.class, Long.class, accepts),
                 numbers(id + "_uint64_double", UnsignedLong.class, Double.class, accepts),
                 numbers(id + "_double_uint64", Double.class, UnsignedLong.class, accepts),
+                numbers(id + "_double", Double.class, Double.class, accepts),
                 CelFunctionBinding.from(
                         id + "_string", String.class, String.class, (a, b) -> accepts.test(byCodePoint(a, b))));
     }
@@ -98,12 +114,19 @@ final class Operators {
         if (one != other) {
             return !Double.isNaN(one) && !Double.isNaN(other) && accepts.test(one < other ? -1 : 1);
         }
-        boolean mayBeRounded = Math.abs(one) >= EXACT_IN_DOUBLE && !(left instanceof Double && right instanceof Double);
-        return accepts.test(mayBeRounded ? exact(left).compareTo(exact(right)) : 0);
+        if (left instanceof Double real && right instanceof Double otherReal) {
+            return accepts.test(LongNumbers.compareAlike(real, otherReal));
+        }
+        return accepts.test(
+                mayBeRounded(left) || mayBeRounded(right)
+                        ? requireNonNull(LongNumbers.value(left)).compareTo(requireNonNull(LongNumbers.value(right)))
+                        : 0);
     }
 
-    private static BigDecimal exact(Number number) {
-        return number instanceof Double real ? new BigDecimal(real) : new BigDecimal(number.toString());
+    /** Whether its double may stand for other numbers too. */
+    static boolean mayBeRounded(Number number) {
+        return Math.abs(number.doubleValue()) >= EXACT_IN_DOUBLE
+                || (number instanceof Double real && LongNumbers.keptText(real) != null);
     }
 
     /** A total order, with NaN last. */
@@ -164,10 +187,24 @@ final class Operators {
                 : map.get(key);
     }
 
-    private static double parse(String text) {
+    private static long toInt(Double number) {
+        if (!Double.isFinite(number) || LongNumbers.whole(number).abs().bitLength() >= Long.SIZE) {
+            throw new CelNumericOverflowException("double is out of range for int");
+        }
+        return LongNumbers.whole(number).longValue();
+    }
+
+    private static UnsignedLong toUint(Double number) {
+        if (!Double.isFinite(number) || number < 0 || LongNumbers.whole(number).bitLength() > Long.SIZE) {
+            throw new CelNumericOverflowException("double out of uint range");
+        }
+        return UnsignedLong.valueOf(LongNumbers.whole(number));
+    }
+
+    private static Double parse(String text) {
         if (JAVA_SUFFIX.matcher(text).find()) {
             throw new NumberFormatException("'" + text + "' is not a number");
         }
-        return Double.parseDouble(text);
+        return LongNumbers.of(text.trim(), Double.parseDouble(text));
     }
 }

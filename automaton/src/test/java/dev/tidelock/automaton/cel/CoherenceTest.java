@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,25 @@ class CoherenceTest {
             "18446744073709551616",
             "-18446744073709551616");
 
+    private static final List<String> LONG = List.of(
+            "9007199254740993.0",
+            "9223372036854775809",
+            "18446744073709551615",
+            "1180591620717411303424",
+            "1180591620717411303425",
+            "1.180591620717411303425e21",
+            "-1180591620717411303425",
+            "1e30",
+            "1000000000000000000000000000000",
+            "0.1",
+            "0.10000000000000000001",
+            "0.100000000000000000010",
+            "0.99999999999999999999",
+            "1e999",
+            "2e999");
+    private static final List<String> ALL =
+            Stream.concat(NUMBERS.stream(), LONG.stream()).toList();
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -51,9 +71,6 @@ class CoherenceTest {
                 "size([{'n': [a]}, {'n': [b]}].distinct()) == 1",
                 "size([optional.of(a), optional.of(b)].distinct()) == 1",
                 "type(b) != int ? a == b : a in {b: 1}",
-                // CEL converts no double to the least int.
-                "type(b) != int || b < -9223372036854775807 ? a == b : {b: 1}[?a].hasValue()",
-                "type(b) != int || b < 0 ? a == b : dyn({uint(b): 1})[?a].hasValue()",
                 "type(b) != int || b < 0 ? a == b : size([a, uint(b)].distinct()) == 1",
                 "b != 0 ? a == b : !optional.ofNonZeroValue(a).hasValue()"
             })
@@ -80,6 +97,46 @@ class CoherenceTest {
         assertThat(wrongPairs((a, b) -> holds(text, a, b), sign -> sign < 0)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                // CEL converts no double to the least int.
+                "type(b) != int || b < -9223372036854775807 ? a == b : {b: 1}[?a].hasValue()",
+                "type(b) != int || b < 0 ? a == b : dyn({uint(b): 1})[?a].hasValue()"
+            })
+    void indexing(String text) {
+        assertThat(wrongPairs(NUMBERS, (a, b) -> holds(text, a, b), sign -> sign == 0))
+                .isEmpty();
+    }
+
+    @Test
+    void literals() {
+        assertThat(wrongPairs(
+                        (a, b) -> holds(
+                                "'\uD83D\uDE00' != '' && a < " + b
+                                        + (b.toString().matches("-?\\d+") ? ".0" : ""),
+                                a,
+                                b),
+                        sign -> sign < 0))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "value",
+                "[value].map(x, {'n': x})[0].n",
+                "type(value) == int ? value : double(string(value))",
+                "value > 1e15 && value < 18446744073709551616.0 ? uint(value) : value",
+                "value > 1e15 && value < 1e18 ? int(value) : value"
+            })
+    void resultsKeepEveryDigit(String text) throws ExpressionException {
+        for (String number : ALL) {
+            Value result = Expressions.compile(text, List.of("value")).apply(new Effort(), Value.json(number));
+            assertThat(new BigDecimal(result.toString())).isEqualByComparingTo(number);
+        }
+    }
+
     @Test
     void guardsAndKeys() {
         Keys keys = new Keys("value");
@@ -98,9 +155,14 @@ class CoherenceTest {
     }
 
     private static List<String> wrongPairs(BiFunction<Value, Value, Object> question, IntPredicate truth) {
+        return wrongPairs(ALL, question, truth);
+    }
+
+    private static List<String> wrongPairs(
+            List<String> numbers, BiFunction<Value, Value, Object> question, IntPredicate truth) {
         List<String> wrong = new ArrayList<>();
-        for (String a : NUMBERS) {
-            for (String b : NUMBERS) {
+        for (String a : numbers) {
+            for (String b : numbers) {
                 Object answer = question.apply(Value.json(a), Value.json(b));
                 if (!answer.equals(truth.test(new BigDecimal(a).compareTo(new BigDecimal(b))))) {
                     wrong.add(a + " and " + b + ": " + answer);

@@ -1,7 +1,7 @@
 package dev.tidelock.verify.meaning;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -13,6 +13,7 @@ import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
+import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.navigation.CelNavigableExpr;
@@ -22,6 +23,7 @@ import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.LongNumbers;
 import dev.tidelock.model.Value;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -29,14 +31,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A CEL expression over items. The checkers evaluate these themselves, so that they do not trust the servers' code. */
@@ -74,7 +77,10 @@ public final class Expression {
         var builder = CEL.toCompilerBuilder();
         variables.forEach(variable -> builder.addVar(variable, SimpleType.DYN));
         try {
-            tree = builder.build().compile(source.text()).getAst();
+            var compiler = builder.build();
+            tree = compiler.compile(spellLongLiterals(
+                            source.text(), compiler.parse(source.text()).getAst()))
+                    .getAst();
             program = CEL.createProgram(tree);
         } catch (CelException e) {
             throw new IllegalArgumentException("cannot compile " + source.text() + ": " + e.getMessage(), e);
@@ -92,6 +98,29 @@ public final class Expression {
         cheapBytes = parts.stream().anyMatch(Cost::multiplies)
                 ? 0
                 : (Cost.LIMIT / parts.size() - constants) / Math.max(1, names);
+    }
+
+    /** As {@code double('DIGITS')}, since the parser rounds them. */
+    private static String spellLongLiterals(String text, CelAbstractSyntaxTree parsed) {
+        SortedMap<Integer, String> byStart = new TreeMap<>(Comparator.reverseOrder());
+        CelNavigableAst.fromAst(parsed).getRoot().allNodes().forEach(node -> {
+            CelConstant constant = node.expr().constantOrDefault();
+            Integer position = parsed.getSource().getPositionsMap().get(node.id());
+            String digits = position != null && constant.getKind() == CelConstant.Kind.DOUBLE_VALUE
+                    ? LongNumbers.literal(text, position, constant.doubleValue())
+                    : null;
+            if (position != null && digits != null) {
+                int start = text.offsetByCodePoints(0, position);
+                byStart.put(digits.startsWith("-") ? text.lastIndexOf('-', start) : start, digits);
+            }
+        });
+        String spelt = text;
+        for (var literal : byStart.entrySet()) {
+            spelt = spelt.substring(0, literal.getKey())
+                    + spelt.substring(literal.getKey())
+                            .replaceFirst("-?\\s*[\\d.]+([eE][+-]?\\d+)?", " double('" + literal.getValue() + "')");
+        }
+        return spelt;
     }
 
     /** The expression of a filter or transformer. */
@@ -132,50 +161,10 @@ public final class Expression {
     Value key(Value item) throws ExpressionFailure {
         return switch (run(List.of(item))) {
             case String text -> new Value(Json.write(text), false);
-            case Double real
-            when Double.isFinite(real) && Math.abs(real) >= Math.pow(2, 53) -> Value.json(unrounded(real, item));
-            case Double real
-            when real % 1 == 0 -> Value.json(new BigDecimal(real).toBigInteger().toString());
-            case Number number when Double.isFinite(number.doubleValue()) -> Value.json(number.toString());
+            case Number number
+            when LongNumbers.value(number) != null -> Value.json(String.valueOf(LongNumbers.value(number)));
             default -> throw new ExpressionFailure("the key is no string or number");
         };
-    }
-
-    /** The number in the item that a long key stands for. Of several, it is the one that comes out if they are strings. */
-    private String unrounded(double key, Value item) throws ExpressionFailure {
-        SequencedSet<String> found = new LinkedHashSet<>();
-        JsonNode spelt = spell(Values.exactTree(item), key, found);
-        return switch (found.size()) {
-            case 0 ->
-                (Math.abs(key) < Math.pow(2, 63) ? new BigDecimal(key) : BigDecimal.valueOf(key))
-                        .toBigInteger()
-                        .toString();
-            case 1 -> found.getFirst();
-            default -> {
-                Object picked = run(List.of(new Value(Json.write(spelt), false)));
-                yield found.stream()
-                        .filter(picked::equals)
-                        .findFirst()
-                        .orElseThrow(() -> new ExpressionFailure("the key is ambiguous"));
-            }
-        };
-    }
-
-    private static JsonNode spell(JsonNode node, double number, Set<String> found) {
-        if (node.isNumber() && node.doubleValue() == number) {
-            String digits = node.decimalValue().stripTrailingZeros().toPlainString();
-            found.add(digits);
-            return TextNode.valueOf(digits);
-        }
-        if (node.isArray()) {
-            return Json.MAPPER
-                    .createArrayNode()
-                    .addAll(node.valueStream()
-                            .map(each -> spell(each, number, found))
-                            .toList());
-        }
-        node.properties().forEach(field -> field.setValue(spell(field.getValue(), number, found)));
-        return node;
     }
 
     public Value apply(List<Value> arguments) throws ExpressionFailure {
@@ -221,7 +210,7 @@ public final class Expression {
             if (argument.opaque()) {
                 throw new ExpressionFailure("opaque bytes are not JSON");
             }
-            bound.put(variables.get(index), toCel(Values.tree(argument)));
+            bound.put(variables.get(index), toCel(Values.exactTree(argument)));
         }
         try {
             Object result = bytes(arguments) < cheapBytes ? program.eval(bound) : program.trace(bound, cost);
@@ -245,10 +234,14 @@ public final class Expression {
                 yield fields;
             }
             case ARRAY -> node.valueStream().map(Expression::toCel).toList();
-            case NUMBER ->
-                node.isIntegralNumber() && node.canConvertToLong()
+            case NUMBER -> {
+                if (!node.isIntegralNumber()) {
+                    yield LongNumbers.of(node.asText(), node.doubleValue() + 0.0);
+                }
+                yield node.canConvertToLong()
                         ? (Object) node.longValue()
-                        : (Object) (node.doubleValue() == 0 ? 0.0 : node.doubleValue());
+                        : (Object) LongNumbers.ofInteger(node.asText());
+            }
             case BOOLEAN -> node.booleanValue();
             case STRING -> node.textValue();
             default -> NullValue.NULL_VALUE;
@@ -258,7 +251,7 @@ public final class Expression {
     private static Object toJson(Object result) throws ExpressionFailure {
         return switch (result) {
             case Boolean _, Long _, String _ -> result;
-            case Double number when Double.isFinite(number) -> number;
+            case Double number when LongNumbers.hasValue(number) -> new RawValue(LongNumbers.text(number));
             case UnsignedLong number -> number.bigIntegerValue();
             case CelByteString bytes -> Base64.getEncoder().encodeToString(bytes.toByteArray());
             case Instant time -> time.toString();

@@ -10,7 +10,9 @@ import dev.cel.parser.CelParserBuilder;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelStandardFunctions;
-import java.math.BigDecimal;
+import dev.tidelock.model.Decimal;
+import dev.tidelock.model.LongNumbers;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,14 +21,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** What CEL's standard says, where the library says otherwise: numbers lie on one line, and texts are code points. */
 @SuppressWarnings("Immutable") // The sets that the operators close over are unmodifiable.
 final class Standard implements CelCompilerLibrary {
-    /** Beyond every finite double. */
-    private static final BigDecimal INFINITY = BigDecimal.TEN.pow(400);
+    /** Of a number beyond every one that can be written. */
+    private static final BigInteger INFINITE_EXPONENT = BigInteger.TEN.pow(2000);
 
     private final Set<String> replaced = new HashSet<>();
     private final List<CelFunctionBinding> bindings = new ArrayList<>();
@@ -50,6 +54,26 @@ final class Standard implements CelCompilerLibrary {
                 List.of(
                         CelFunctionBinding.from("string_to_double", String.class, Standard::number),
                         CelFunctionBinding.from("double_to_double", Double.class, real -> real)));
+        convert("string", "string", String.class, LongNumbers::text);
+        // No double becomes the least int.
+        convert(
+                "int",
+                "int64",
+                Long.class,
+                real -> (real < 0 ? -1 : 1) * LongNumbers.whole(real).abs().longValueExact());
+        convert(
+                "uint",
+                "uint64",
+                UnsignedLong.class,
+                real -> UnsignedLong.valueOf(real < 0 ? BigInteger.ONE.negate() : LongNumbers.whole(real)));
+    }
+
+    private <T> void convert(String function, String id, Class<T> type, Function<Double, T> fromDouble) {
+        replace(
+                function,
+                List.of(
+                        CelFunctionBinding.from("double_to_" + id, Double.class, fromDouble::apply),
+                        CelFunctionBinding.from(id + "_to_" + id, type, same -> same)));
     }
 
     static CelBuilder applyTo(CelBuilder builder) {
@@ -111,6 +135,7 @@ final class Standard implements CelCompilerLibrary {
                         mixed(id + "_uint64_int64", UnsignedLong.class, Long.class, signs),
                         mixed(id + "_uint64_double", UnsignedLong.class, Double.class, signs),
                         mixed(id + "_double_uint64", Double.class, UnsignedLong.class, signs),
+                        mixed(id + "_double", Double.class, Double.class, signs),
                         CelFunctionBinding.from(
                                 id + "_string",
                                 String.class,
@@ -124,8 +149,8 @@ final class Standard implements CelCompilerLibrary {
                 id,
                 left,
                 right,
-                (a, b) -> canonical(a) instanceof BigDecimal one
-                        && canonical(b) instanceof BigDecimal other
+                (a, b) -> canonical(a) instanceof Decimal one
+                        && canonical(b) instanceof Decimal other
                         && signs.contains(one.compareTo(other)));
     }
 
@@ -146,9 +171,10 @@ final class Standard implements CelCompilerLibrary {
     static Object canonical(Object value) {
         return switch (value) {
             case Double real when real.isNaN() -> new Object();
-            case Double real when real.isInfinite() -> real > 0 ? INFINITY : INFINITY.negate();
-            case Double real -> new BigDecimal(real);
-            case Number whole -> new BigDecimal(whole.toString());
+            case Number number ->
+                Objects.requireNonNullElseGet(
+                        LongNumbers.value(number),
+                        () -> new Decimal(number.doubleValue() > 0 ? 1 : -1, "1", INFINITE_EXPONENT));
             case List<?> list -> list.stream().map(Standard::canonical).toList();
             case Optional<?> optional -> optional.map(Standard::canonical);
             case Map<?, ?> map -> {
@@ -160,11 +186,11 @@ final class Standard implements CelCompilerLibrary {
         };
     }
 
-    private static double number(String text) {
+    private static Double number(String text) {
         String lower = text.trim().toLowerCase(Locale.ROOT);
         if (lower.endsWith("d") || lower.endsWith("f")) {
             throw new NumberFormatException(text + " is not a number");
         }
-        return Double.parseDouble(text);
+        return LongNumbers.of(text.trim(), Double.parseDouble(text));
     }
 }

@@ -11,6 +11,8 @@ import dev.cel.extensions.CelListsExtensions;
 import dev.cel.extensions.CelMathExtensions;
 import dev.cel.extensions.CelStringExtensions;
 import dev.cel.runtime.CelFunctionBinding;
+import dev.tidelock.model.Decimal;
+import dev.tidelock.model.LongNumbers;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -126,7 +128,7 @@ final class StandardExtensions {
 
     private static int compare(Object left, Object right) {
         return switch (Standard.canonical(left)) {
-            case BigDecimal one when Standard.canonical(right) instanceof BigDecimal other -> one.compareTo(other);
+            case Decimal one when Standard.canonical(right) instanceof Decimal other -> one.compareTo(other);
             case String one ->
                 Arrays.compare(
                         one.codePoints().toArray(),
@@ -147,7 +149,10 @@ final class StandardExtensions {
                         || each instanceof Instant)) {
             throw new IllegalArgumentException("an element has no text");
         }
-        return String.join(separator, Lists.transform(list, String::valueOf));
+        return String.join(
+                separator,
+                Lists.transform(
+                        list, each -> each instanceof Double real ? LongNumbers.text(real) : String.valueOf(each)));
     }
 
     private static long indexOf(String text, String sought, long offset) {

@@ -51,7 +51,7 @@ public final class Values {
                 || regroups(primitive);
     }
 
-    /** Whether both are empty, or a guard finds them equal. To a guard, a number that is no 64-bit integer is a double. */
+    /** Whether both are empty, or a guard finds them equal. */
     public static boolean same(@Nullable Value one, @Nullable Value other) {
         if (one == null || other == null) {
             return one == null && other == null;
@@ -59,7 +59,7 @@ public final class Values {
         return one.equals(other)
                 || (!one.opaque()
                         && !other.opaque()
-                        && Standard.equal(Expression.toCel(tree(one)), Expression.toCel(tree(other))));
+                        && Standard.equal(Expression.toCel(exactTree(one)), Expression.toCel(exactTree(other))));
     }
 
     /** A hash that is equal for items that mean the same. Every digit of a number counts. */

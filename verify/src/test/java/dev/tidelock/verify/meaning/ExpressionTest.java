@@ -22,11 +22,11 @@ class ExpressionTest {
     }
 
     @Test
-    void guardsCompareLongNumbersAsDoubles() {
+    void guardsCompareEveryDigit() {
         assertThat(Values.same(Value.json("0.12345678901234567890123"), Value.json("0.12345678901234568")))
-                .isTrue();
+                .isFalse();
         assertThat(Values.same(Value.json("100000000000000000001"), Value.json("1e20")))
-                .isTrue();
+                .isFalse();
         assertThat(Values.same(Value.json("9007199254740993"), Value.json("9007199254740992.0")))
                 .isFalse();
     }
