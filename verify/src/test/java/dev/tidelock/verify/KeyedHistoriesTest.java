@@ -28,6 +28,10 @@ class KeyedHistoriesTest {
     private static final Connector JOIN = new ConnectorBuilder()
             .add(new Primitive.Join("value % 2", 1000, 2, 2), "a b", "out late")
             .ports("a b", "out late");
+    private static final Connector BUFFERED_JOIN = new ConnectorBuilder()
+            .add(new Primitive.Join("value % 2", 1000, 1, 2), "a b", "group late")
+            .fifo(1, "group", "out")
+            .ports("a b", "out late");
     private static final Connector JOBS = new ConnectorBuilder()
             .add(new Primitive.Jobs("value % 2", 1000, 2, 3), "a result", "work out failed")
             .ports("a result", "work out failed");
@@ -78,6 +82,23 @@ class KeyedHistoriesTest {
             """)
     void aHistoryIsJudged(String kind, boolean allowed, String history) {
         Findings findings = check(kind.equals("delay") ? DELAY : kind.equals("join") ? JOIN : JOBS, history);
+        assertThat(findings.undecided()).isEmpty();
+        assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
+    /** The join has one place, and so has the buffer behind it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            true  | a=1 b=3 a=5 b=7 out={'key':1,'items':[1,3]} a=9 out={'key':1,'items':[5,7]}
+            false | a=1 b=3 a=5 b=7 a=9
+            false | a=1 b=3 a=5 b=7 out={'key':1,'items':[5,7]} out={'key':1,'items':[1,3]}
+            false | a=1 b=3 a=5 b=7 out={'key':1,'items':[1,7]} out={'key':1,'items':[5,3]}
+            false | a=1 b=3 out={'key':1,'items':[1,3]} out={'key':1,'items':[1,3]}
+            false | a=1 wait late={'key':1,'items':[1,null]} b=3 out={'key':1,'items':[1,3]}
+            """)
+    void soIsOneOfAJoinWithABufferBehindIt(boolean allowed, String history) {
+        Findings findings = check(BUFFERED_JOIN, history);
+
         assertThat(findings.undecided()).isEmpty();
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
     }

@@ -205,7 +205,7 @@ final class ProgressOracle {
                     && ((stored.end().lossy() && certain(index))
                             || switch (stored.end().kind()) {
                                 case PUT, TAKE -> !waiting(stored).isEmpty();
-                                case PUSH -> hasRoom(stored);
+                                case PUSH -> hasRoom(stored) && !mayBeLimited(index);
                                 case POP -> head(stored) != null;
                                 case CELL -> true;
                             });
@@ -236,7 +236,12 @@ final class ProgressOracle {
         @Override
         public boolean certain(int index) {
             String name = ends.get(index).end().name();
-            return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name);
+            return !inDoubt.contains(name) && !clientsInDoubt.containsKey(name) && !mayBeLimited(index);
+        }
+
+        /** Which buffers stay open at a limit is left to {@code TinyLimitsTest}. */
+        private boolean mayBeLimited(int index) {
+            return ends.get(index).end().kind() == End.Kind.PUSH && world.limiter.isReached();
         }
 
         @Override

@@ -229,6 +229,11 @@ record Scenario(Connector connector, Plan plan) {
         return new Scenario(connector, plan.with(Settings.DEFAULT.withPatienceMs(millis)));
     }
 
+    /** An item has a few bytes. */
+    Scenario withTinyLimits(SplittableRandom random) {
+        return new Scenario(connector, plan.with(new Settings(random.nextInt(4), 1L << random.nextInt(8))));
+    }
+
     /** The connector's own ports, and the one for dead letters if it has that. */
     List<Connector.Port> ports() {
         List<Connector.Port> ports = new ArrayList<>(connector.ports());

@@ -124,9 +124,15 @@ public final class Simulation {
         return run(seed, Pace.ERRATIC, Scenario::drawCut, Simulation::runWithoutFaults);
     }
 
-    /** On a connector that mixes all features. One seed in four is as {@link #run}, and the others as {@link #runCalm}. */
+    /** On a connector that mixes all features. One seed in four is as {@link #run}, and the others as {@link #runCalm}. Two in five have tiny limits. */
     public static Summary runMixed(long seed) {
-        return run(seed, Pace.ERRATIC, Scenario::drawMixed, simulation -> {
+        boolean limited = seed % 5 == 1 || seed % 5 == 2;
+        Function<SplittableRandom, Scenario> draw =
+                limited ? random -> Scenario.drawMixed(random).withTinyLimits(random) : Scenario::drawMixed;
+        return run(seed, Pace.ERRATIC, draw, simulation -> {
+            if (limited) {
+                simulation.world.limiter.start(seed % 3 == 0 ? simulation.random.nextInt(3) : Long.MAX_VALUE);
+            }
             simulation.drains = false;
             return seed % 4 == 0 ? simulation.runWithFaults(() -> {}) : simulation.runWithoutFaults();
         });
@@ -364,6 +370,7 @@ public final class Simulation {
 
     /** Waits until clients have heard nothing for a while. No step may be enabled all through that time. */
     private void checkProgress(List<Set<Integer>> sides, long settleNanos) {
+        world.limiter.freeDisks();
         world.clock.runFor(settleNanos);
         long settled;
         long steps;

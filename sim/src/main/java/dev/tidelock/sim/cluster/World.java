@@ -24,6 +24,7 @@ final class World {
     final SavedRequestOracle savedRequestOracle = new SavedRequestOracle(this);
     final RefusalOracle refusalOracle = new RefusalOracle(this);
     final Tripwire tripwire = new Tripwire(this);
+    final Limiter limiter = new Limiter(this);
     final Pace pace;
     final Network network;
     final ChunkDisk disk;

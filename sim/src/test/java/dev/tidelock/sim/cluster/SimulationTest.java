@@ -70,8 +70,11 @@ class SimulationTest {
 
     @Test
     void promisesHoldWhereAllFeaturesMeet() {
-        assertThat(Seeds.run(Simulation::runMixed, FIRST, SEEDS / 15).failures())
-                .isEmpty();
+        Seeds seeds = Seeds.run(Simulation::runMixed, FIRST, SEEDS / 15);
+
+        assertThat(seeds.failures()).isEmpty();
+        assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS / 15 * 95 / 100);
+        assertThat(seeds.totals()).containsKeys("max-bytes is reached", "disk is full");
     }
 
     @Test

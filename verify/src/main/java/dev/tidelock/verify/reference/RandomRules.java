@@ -51,16 +51,24 @@ final class RandomRules {
         return new Primitive.Rules(List.of(), List.of(new Rule(List.of(0, 1), List.of(result), List.of(), List.of())));
     }
 
-    /** A running total, which is read by itself or given with each item. */
+    /** A running total, which is read by itself or given with each item. Some start with their first item. */
     static Primitive.Rules total(Random random, String operator) {
         var sum = List.of(new Assignment(0, apply(operator, CELL, new Term.Input(0))));
+        Value start = constant(random);
+        var cell = List.of(new Primitive.Cell("total", start));
+        Rule read = new Rule(List.of(), GIVE, List.of(), List.of());
+        if (random.nextBoolean()) {
+            return new Primitive.Rules(cell, List.of(new Rule(List.of(0), sum, List.of(), sum)));
+        }
+        if (!start.equals(Value.json("-2"))) {
+            return new Primitive.Rules(cell, List.of(new Rule(List.of(0), List.of(), List.of(), sum), read));
+        }
         return new Primitive.Rules(
-                List.of(new Primitive.Cell("total", constant(random))),
-                random.nextBoolean()
-                        ? List.of(new Rule(List.of(0), sum, List.of(), sum))
-                        : List.of(
-                                new Rule(List.of(0), List.of(), List.of(), sum),
-                                new Rule(List.of(), GIVE, List.of(), List.of())));
+                List.of(new Primitive.Cell("total", null)),
+                List.of(
+                        new Rule(List.of(0), List.of(), List.of(VACANT), STORE),
+                        new Rule(List.of(0), List.of(), List.of(new Guard.Not(List.of(VACANT))), sum),
+                        read));
     }
 
     private static Term apply(String operator, Term left, Term right) {
