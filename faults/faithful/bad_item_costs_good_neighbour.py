@@ -11,12 +11,13 @@ import time
 from harness.cluster import Cluster, Verdict, options, run
 
 BODY = '(in, add, out) { fifo<10>(in, pool) binop<"a + b">(add, pool, sum) fifo<10>(sum, out) }'
+TOLD = BODY.replace("sum) ", 's) filter<"value > 0">(s, sum) ')
 
 
 def case() -> Verdict:
     args = options(control=False, told=False, meant=("numbers", "texts"))
     with Cluster(1, heap="256m") as c:
-        c.deploy("c", BODY.replace("sum) ", 's) filter<"value > 0">(s, sum) ') if args.told else BODY, parts="import reo.binop;")
+        c.deploy("c", TOLD if args.told else BODY, parts="import reo.binop;")
         c.put("c/in", "writer", 1, 1).check()
         c.put("c/in", "writer", 2, 2 if args.control else "x").check()
         for seq in range(1, 21):
