@@ -26,7 +26,7 @@ These are fixed, or in the README's known issues.
 | A `lossy` or a low input waits while its region is partly unseen | The same promise: the unseen part may hold the request that forbids the step. |
 | Two servers stop while either is down | The survivor cannot tell a crash from a cut, and both would go on. |
 | A writer with a late vote is passed over meanwhile | A late server looks like one that has stopped, and no step may wait for a part that it does not need. The writer keeps its place. |
-| A writer waits after 250,000 dead ends; `check` may say `undecided` | Finding a step is NP-complete, and with items a deadlock is undecidable. Both answers say that a budget ran out. |
+| A request is refused after 250,000 dead ends; `check` may say `undecided` | Finding a step is NP-complete, and with items a deadlock is undecidable. Both answers say that a budget ran out. |
 | Byte limits hold writers back; a step over 64 MiB never fires; an item waits while `dead-letter` is full | Memory and records are finite, and the other way out is to lose items. |
 | Data may not fit a smaller heap than it had | The same. |
 

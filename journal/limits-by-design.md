@@ -61,4 +61,4 @@ An evaluation that passes a limit [fails](../docs/semantics.md#when-an-expressio
 | JSON that an expression reads | Nested 1,000 deep. All its items together have at most 2,097,152 keys and values, where 32 characters count as one more. Any two items fit. |
 | Evaluations that read or compute over 64 KB | A server works on one at a time for each GiB of its heap. The others wait. |
 | The items that one `inspect` lists | About 1 MiB of each buffer and 4 MiB in all, dead letters first. Every buffer's count is given. |
-| The search for one writer's step | 250,000 dead ends. The writer then waits, and `why` says so. A join avoids most of them if its guard is equalities of fields, joined by `&&`. |
+| The search for one writer's step | 250,000 dead ends. The request is then refused with this cause. A join avoids most of them if its guard is equalities of fields, joined by `&&`. |

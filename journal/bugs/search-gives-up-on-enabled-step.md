@@ -4,12 +4,16 @@
 
 **Cause.** All 200,000 dead ends were spent in the router's first branch. The port's other writers were then not tried either. `why` supposed the missing worker present, and forgot that it had given up.
 
-**Fix.** After those dead ends the search starts over 500 times, in shuffled orders, with 100 each. It then goes on to the port's next writer. `why` names the limit.
+**Fix.** After 1,000 dead ends, the search looks for a matching of its pending routers to the nodes that they could write (`Crowding`), which rules a gang out at once. After 200,000 it starts over 500 times, in shuffled orders.
 
-**What remains.** Finding a step is NP-complete. One that lies behind about ten hopeless choices in a row is still missed (`--gangs 20`). A shuffled search does not prefer the oldest reader.
+Finding a step is NP-complete, so some searches still give up, and so do some for a rival. A put is then refused with the limit's name. Beside a buffer's item, each take gets a search of its own, which finds its step, shows that it has none, or has it refused likewise. The item stays.
+
+**Format.** A far take is refused through a new field of `Loans`. Release 0.4.0 skips it, so a take there waits as before.
+
+**Other budgets.** Where `Survey` or `Scope` runs out of its `WorkLimit`, the fragment borrows more ends, which leaves no step out. The costly seeds of `sim/seeds polled` check that. A step that is too large and has no put [still waits](../exceptions.md).
 
 **Failed attempt.** The first shuffle drew from a router's outputs before they had been listed, so a router that the ordered search had not reached seemed blocked.
 
-**Not chosen.** Refusing the put when the search gives up. A gang that merely waits for its last worker would be refused.
+**Cost.** A request that merely waits for a partner is refused if its search cannot show that, as with twenty tasks behind two levels of routers.
 
-**Test.** `HopelessChoicesTest`.
+**Tests.** `HopelessChoicesTest` and `SearchLimitTest`.

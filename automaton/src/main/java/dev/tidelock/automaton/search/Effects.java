@@ -108,12 +108,16 @@ final class Effects {
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                var failure = new Colouring.Failure(step.end(use), null, new Step.Fault("", whyTooLarge(flow, step)));
-                flow.colouring.failure = failure;
-                return setAside(flow, failure, step);
+                return refuse(flow, step.end(use), whyTooLarge(flow, step), step);
             }
         }
         return false;
+    }
+
+    boolean refuse(Flow flow, int put, String cause, Step step) {
+        var failure = new Colouring.Failure(put, null, new Step.Fault("", cause));
+        flow.colouring.failure = failure;
+        return setAside(flow, failure, step);
     }
 
     /** Describes the step that sets aside an item on which an expression failed, or returns false if it must wait. */

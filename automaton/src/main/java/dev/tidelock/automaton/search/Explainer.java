@@ -231,7 +231,7 @@ final class Explainer implements View {
 
     private String deadEnd() {
         if (search.gaveUp()) {
-            return "the search for a step ran past its limit";
+            return Search.PAST_LIMIT;
         }
         if (search.flow.blamelessError != null) {
             return "no item is at fault, but " + search.flow.blamelessError;

@@ -135,6 +135,11 @@ public final class Judge {
         return true;
     }
 
+    /** Whether the last conviction rests only on a search that ran past its limit. While an end is uncertain, that may pass. */
+    boolean isUndecided() {
+        return rivals.gaveUp() && allKnown();
+    }
+
     /** Whether the rival uses only terminals that are as they seem. */
     boolean rivalKnown() {
         for (int change = 0; change < rivals.colouring.changes(); change++) {

@@ -83,7 +83,7 @@ final class Overruled {
         if (outlets.since(circuit.firstOutput[merger]) == Ages.NEVER) {
             return false;
         }
-        if (judge.highMayFlow(merger)) {
+        if (judge.highMayFlow(merger) && !judge.isUndecided()) {
             noteRival(merger);
             return false;
         }

@@ -14,6 +14,12 @@ public final class Search {
     /** Finding a step is NP-complete, and one writer must not hold up its region for ever. */
     private static final int MAX_BACKJUMPS = 250_000;
 
+    public static final String PAST_LIMIT =
+            "the search for a step ran past its limit of " + MAX_BACKJUMPS + " dead ends";
+
+    /** Most searches end sooner, and so pay nothing for {@link Crowding}. */
+    private static final int BACKJUMPS_WITHOUT_MATCHING = 1000;
+
     /** One hopeless choice can hide an easy step behind it. So after this many, a search from a seed starts over again and again, in shuffled orders. */
     private static final int BACKJUMPS_IN_ORDER = 200_000;
 
@@ -31,6 +37,8 @@ public final class Search {
     private final IntList seed = new IntList();
     private @Nullable Upstream upstream;
     private @Nullable Scatter shuffle;
+    private @Nullable Crowding crowding;
+    private boolean wasCrowded;
     private int seedMode = Circuit.NONE;
     private boolean gaveUp;
     private int depth;
@@ -59,6 +67,8 @@ public final class Search {
         depth = 0;
         backjumps = 0;
         gaveUp = false;
+        crowding = null;
+        wasCrowded = false;
         shuffle = null;
         seedMode = Circuit.NONE;
         mayHaveStrays = false;
@@ -82,6 +92,11 @@ public final class Search {
     /** Whether the last search ended for lack of time, and so proves nothing. */
     public boolean gaveUp() {
         return gaveUp;
+    }
+
+    /** The client of the seed whose item the search was trying last. */
+    int seedChoice() {
+        return seedMode;
     }
 
     /** Whether an origin may have fired that has nothing to do with the rest of the candidate. */
@@ -185,6 +200,9 @@ public final class Search {
                 continue;
             }
             int atom = colouring.openChoice();
+            if (atom != Circuit.NONE && backjumps >= BACKJUMPS_WITHOUT_MATCHING && turnsBackFromCrowd()) {
+                continue;
+            }
             if (atom == Circuit.NONE && decidesOptions) {
                 atom = colouring.openOption();
             }
@@ -195,6 +213,23 @@ public final class Search {
                 return true;
             }
         }
+    }
+
+    /** The first time, earlier decisions may have been hopeless already, so the search starts over. */
+    private boolean turnsBackFromCrowd() {
+        if (crowding == null) {
+            crowding = new Crowding(flow);
+        }
+        if (!crowding.isHopeless()) {
+            return false;
+        }
+        if (!wasCrowded && seedMode != Circuit.NONE && depth > 0) {
+            startOver();
+        } else {
+            flow.fail(everyDecision(), Circuit.NONE);
+        }
+        wasCrowded = true;
+        return true;
     }
 
     private void meet(int need) {
@@ -259,7 +294,7 @@ public final class Search {
         flow.effort.spend(depth);
         gaveUp |= backjumps > MAX_BACKJUMPS;
         if (backjumps > MAX_BACKJUMPS) {
-            return startNextWriter();
+            return false;
         }
         if (backjumps >= BACKJUMPS_IN_ORDER
                 && backjumps % BACKJUMPS_PER_SHUFFLE == 0
@@ -293,22 +328,13 @@ public final class Search {
         return false;
     }
 
-    private boolean startNextWriter() {
-        int mode = writersAreSeeds && seedMode != Circuit.NONE && depth > 0
-                ? decisions.getFirst().next()
-                : Circuit.NONE;
-        if (mode != Circuit.NONE) {
-            changeSeed(mode);
-            startOver();
-        }
-        return mode != Circuit.NONE;
-    }
-
     private void changeSeed(int mode) {
         seedMode = mode;
         if (writersAreSeeds) {
             backjumps = 0;
             shuffle = null;
+            crowding = null;
+            wasCrowded = false;
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -35,6 +36,9 @@ final class SearchAutomaton implements Automaton {
     /** Pairs of an atom of the last step and its mode, until the step is accepted. */
     private final IntList served = new IntList();
 
+    /** The seeds whose last search ran past its limit. None is a put, since that is refused. */
+    private final BitSet undecided = new BitSet(0);
+
     // Null in regions that have no use for them, which most are.
     private final @Nullable Outlets outlets;
     private final @Nullable Judge judge;
@@ -44,6 +48,7 @@ final class SearchAutomaton implements Automaton {
     /** The ends of the last step, if it came from the cache and no other seed competed with it. */
     private int @Nullable [] unrivalled;
 
+    private int lastUndecidedTake = Circuit.NONE;
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
     private @Nullable Sieves sieves;
@@ -182,7 +187,63 @@ final class SearchAutomaton implements Automaton {
         }
         search.reset();
         step.clear();
+        return !undecided.isEmpty() && searchFromTakes(step);
+    }
+
+    /**
+     * No take may wait in silence beside a seed that is undecided. A search from the take finds its step, shows that it has none, or leaves
+     * it undecided too. That is costly, so only one port is left so in each call.
+     */
+    private boolean searchFromTakes(Step step) {
+        undecided.stream()
+                .filter(seed -> ages.since(seed) == Ages.NEVER)
+                .boxed()
+                .toList()
+                .forEach(undecided::clear);
+        for (int take = 0; take < circuit.ends && !undecided.isEmpty(); take++) {
+            int port = (lastUndecidedTake + 1 + take) % circuit.ends;
+            if (circuit.end(port).kind() != End.Kind.TAKE
+                    || !view.usable(port)
+                    || (circuit.end(port).lossy() && view.drops(port))) {
+                continue;
+            }
+            boolean rivalsUndecided = false;
+            search.reset();
+            search.colouring.need(circuit.firstNode(port), Causes.NONE);
+            while (!rivalsUndecided && search.solve()) {
+                if (judge != null && judge.objection(search.colouring, Leniency.NONE) != Circuit.NONE) {
+                    rivalsUndecided = judge.isUndecided();
+                } else if (!Strays.in(circuit, search.colouring) && describe(step)) {
+                    if (judge != null) {
+                        addReasons(judge, false, step);
+                    }
+                    recordService(step);
+                    return true;
+                }
+                search.reject();
+            }
+            boolean gaveUp = rivalsUndecided || search.gaveUp();
+            search.reset();
+            step.clear();
+            if (gaveUp) {
+                lastUndecidedTake = port;
+                step.leaveUndecided(port);
+                break;
+            }
+        }
         return false;
+    }
+
+    /** Returns whether the step is the refusal of a put. */
+    private boolean giveUp(int seed, Step step) {
+        if (seed >= circuit.ends || circuit.end(seed).kind() != End.Kind.PUT) {
+            undecided.set(seed);
+            return false;
+        }
+        int choice = search.seedChoice();
+        search.reset();
+        search.colouring.setMode(seed, choice, Causes.NONE);
+        return effects.refuse(search.flow, seed, Search.PAST_LIMIT, step);
     }
 
     private boolean open(int gate) {
@@ -258,9 +319,11 @@ final class SearchAutomaton implements Automaton {
         int objections = 0;
         int doubts = 0;
         int objector = Circuit.NONE;
+        boolean rivalsUndecided = false;
+        undecided.clear(seed);
         search.reset();
         search.seed(seed);
-        while (search.solve()) {
+        while (!rivalsUndecided && search.solve()) {
             if (ages.defer(seed, candidate.mode[seed], seeds.firstSince())) {
                 seeds.add(seed);
                 return false;
@@ -292,6 +355,7 @@ final class SearchAutomaton implements Automaton {
                 return true;
             }
             overruled.noteRival(objection);
+            rivalsUndecided = judge.isUndecided();
             objections += objection == objector ? 0 : 1;
             objector = objection;
             // While something is uncertain the rival may be unable to fire, and another choice may have none.
@@ -300,6 +364,9 @@ final class SearchAutomaton implements Automaton {
             } else {
                 search.reject(candidate.atomCause[objection]);
             }
+        }
+        if ((rivalsUndecided || search.gaveUp()) && giveUp(seed, step)) {
+            return true;
         }
         if (overruled == null || objections == 0) {
             // A step that was too large may fit later, so its failure proves nothing.

@@ -27,6 +27,7 @@ public final class Step {
     private final IntList reasons = new IntList();
     private final IntList partners = new IntList();
     private final IntList partnerChoices = new IntList();
+    private final IntList undecided = new IntList();
     private final Map<Integer, Value> options = new HashMap<>(0);
     private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
     private boolean wantsOptions;
@@ -153,7 +154,17 @@ public final class Step {
         return fault;
     }
 
+    /** If no step was found: the take ports that may have one all the same, since their search ran past its limit. */
+    public int[] undecidedTakes() {
+        return undecided.toArray();
+    }
+
+    void leaveUndecided(int take) {
+        undecided.add(take);
+    }
+
     void clear() {
+        undecided.clear();
         Arrays.fill(values, 0, uses, null);
         uses = 0;
         reasons.clear();

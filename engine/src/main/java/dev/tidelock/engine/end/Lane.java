@@ -76,6 +76,9 @@ public abstract class Lane {
     /** No step will serve the closing requests below that index, so they are to be refused. */
     public void dismiss(long limit) {}
 
+    /** Refuses the take at that index, if it is the first and no round holds it. */
+    public void refuse(long index, String cause) {}
+
     /** For a mirror: the limit of the last verdict on it that still stands. For a pool's, the question that it answered. */
     public long dismissedLimit() {
         return Long.MIN_VALUE;

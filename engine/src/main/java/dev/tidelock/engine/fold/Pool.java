@@ -1,5 +1,7 @@
 package dev.tidelock.engine.fold;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.Lane;
@@ -7,6 +9,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Value;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,6 +106,15 @@ final class Pool extends Lane {
         dismissed.keySet().removeIf(Lane::isHeld);
         dismissed.forEach(Lane::dismiss);
         review();
+    }
+
+    @Override
+    public void refuse(long index, String cause) {
+        outlet.ports()
+                .filter(port -> port.isReachable(ends))
+                .map(port -> requireNonNull(ends.get(port.end).first()))
+                .min(Comparator.comparingLong(client -> client.since))
+                .ifPresent(client -> client.refuse(client.cursor, cause));
     }
 
     void addClosing(Lane client, Outlet port) {

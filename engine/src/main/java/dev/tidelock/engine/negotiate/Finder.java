@@ -33,6 +33,7 @@ final class Finder {
 
     private final Region region;
     private final View view;
+    private final UndecidedTakes undecided;
     private final Allowance allowance;
     private final Chore watch;
     private final FairSemaphore.Ticket place;
@@ -51,7 +52,8 @@ final class Finder {
     /** A search aside has found no step, nothing has changed since, and the planner has yet to hear of that. */
     private boolean foundNone;
 
-    Finder(Region region, View view) {
+    Finder(Region region, View view, UndecidedTakes undecided) {
+        this.undecided = undecided;
         this.region = region;
         this.view = view;
         this.allowance = new Allowance(region.context);
@@ -104,6 +106,9 @@ final class Finder {
                 step.propose(true);
                 boolean found = view.automaton.next(step, allowance);
                 place.leave();
+                if (!found) {
+                    refuseUndecided();
+                }
                 return found;
             } catch (Patience.RanOut _) {
                 slow = true;
@@ -172,7 +177,16 @@ final class Finder {
             place.leave();
         }
         foundNone = !woken && !unchecked && found != null;
+        if (found != null && !unchecked && !cancelled && region.part.isRunning()) {
+            refuseUndecided();
+        }
         region.schedule();
+    }
+
+    private void refuseUndecided() {
+        for (int port : step.undecidedTakes()) {
+            undecided.refuseFirstAt(view.end(port));
+        }
     }
 
     private boolean holdsMuch() {

@@ -29,6 +29,7 @@ public final class Negotiation {
     final Borrower borrower;
     final Introductions introductions;
     final FarQuestions farQuestions;
+    final UndecidedTakes undecidedTakes = new UndecidedTakes(this);
     private final Closings closings;
     private final Planner planner;
     private @Nullable View view;
@@ -234,6 +235,7 @@ public final class Negotiation {
         } else if (route.getLast() == region.own.shard()) {
             lender.receive(route.getFirst(), loans);
             farQuestions.receive(route.getFirst(), loans);
+            undecidedTakes.receive(loans);
         } else {
             region.send(
                     route.get(route.indexOf(region.own.shard()) + 1),

@@ -53,7 +53,7 @@ final class View implements Ends {
         this.bufferEnds = Arrays.stream(ends)
                 .filter(end -> end.kind() == End.Kind.PUSH || end.kind() == End.Kind.POP)
                 .toList();
-        this.finder = new Finder(region, this);
+        this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
         this.attempts = new Attempts(this);
         this.survey = new Survey(negotiation, this);

@@ -187,6 +187,13 @@ public final class ClientLane extends Lane {
     }
 
     @Override
+    public void refuse(long index, String cause) {
+        if (index == position() && isFree() && !isInDoubt() && kept.hasRoomForTimeout()) {
+            timeouts.refuseFirst(0, cause);
+        }
+    }
+
+    @Override
     public void refresh() {
         super.refresh();
         reviewDoubts();

@@ -344,7 +344,11 @@ final class Timeouts {
     }
 
     void refuseFirst(long fingerprint) {
-        Effect.Use refusal = new Effect.Use(lane.port.store.index(), lane.id, 0, fingerprint, null, Ledger.TIMEOUT);
+        refuseFirst(fingerprint, Ledger.TIMEOUT);
+    }
+
+    void refuseFirst(long fingerprint, String cause) {
+        Effect.Use refusal = new Effect.Use(lane.port.store.index(), lane.id, 0, fingerprint, null, cause);
         long seq = lane.position();
         lane.part.write(refusal);
         context.count(Counter.REFUSALS);
