@@ -101,3 +101,13 @@ Two of the ten were no fault of the engine: a steady load outran a disk with a c
 | `keyed`, 20,000 | 17993. By reading, the jobs of two keys left in another order than the checker's model has, though each key's were in order. It has been mended since. |
 | `raft`, 20,000 | 16852, which is a known issue |
 | All planted bugs | 117 of 118 are caught. **`release-holds-twice` is not**: it removes a check that has become needless. A patch that really releases twice passed 1,500 seeds too, so that needs a scripted test. |
+
+## Mixed seeds with tiny limits
+
+Seeds 1,001,000 to 1,017,899 all passed, and the checker decided 99.6% of their histories. One core runs about 1,000 a minute.
+Later, with refusals checked too, three of 1,300,000 to 1,302,499 and 1,400,000 to 1,401,799 failed. None of them has limits.
+
+| Seed | What the simulator reported |
+|---|---|
+| 1300509 | A put was refused for its timeout, though it had a step. |
+| 1301749, 1302329 | A saved request left the log, though nothing had withdrawn it. |
