@@ -53,4 +53,3 @@ back block by block, look new or restarted. The shard then goes on from its newe
 | A shard serves while every server that knows better is out of reach. It stops once one of them speaks. | It looks like an outage, in which the shard must serve. After most of its copies have restarted, it first gives its neighbours' servers 2 s to connect, and 10 s to answer. |
 | A buffer takes puts for its free places until it hears that its reading end's shard was put back. They are delivered after `recover`, even past its capacity. If that shard has lost the connector altogether, that takes `recover --all`. | Until then it looks like an outage, in which the buffer must take puts. |
 | If a restored catalog and a server's view have both changed a connector, `recover` keeps the catalog's change. | Two histories have no order. |
-| A change that is under way loses its clients' generations, saved requests and latest `done` marks, if a recovered catalog lacks the new definition. The log says so. | Only the definition says where they go. |

@@ -21,7 +21,7 @@ shard for a new server until each member has sent a heartbeat or counts as absen
 
 **Tried and dropped.** Skipping every id of which any server has files. `--health` passed once with it. But a forgotten shard that is made again on the same servers then no longer runs, so `status` would not name its connectors.
 
-**What is left.** The id is still used again if no server with a true copy has been heard by then. That follows from the code, and was not run. Ids that no two histories share would end it, but operators type them.
+**What is left.** For the case that no server with a true copy has been heard by then, see [a later page](forgotten-shard-gets-namesake.md).
 The second cause needs a catalog that takes a shard's members from the shard's log, which is no small change and was not tried.
 
 **Tests.** `RestoreTest.aNewShardDoesNotTakeTheIdOfOneThatTheCatalogHasForgotten`. `restored_catalog_deletes_copies --health` is still expected to fail, whenever the earlier catalog moves a shard.

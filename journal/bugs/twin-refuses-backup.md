@@ -6,6 +6,9 @@
 
 **Cause.** `RestorePlan` held definitions and items together against the limit for definitions alone.
 
-**Fix.** It uses a running server's two limits: half the heap for definitions, and the share of `MemoryPlan` for queues. A cluster whose queues were over that share, because it deployed more after they filled, can still be refused.
+**Fix.** It uses a running server's two limits: half the heap for definitions, and the share of `MemoryPlan` for queues.
 
-**Tests.** `faults/operations/twin_refuses_backup.py`.
+That share shrinks as connectors and copies are added, so a cluster can run with queues over it. A backup now names its servers' heaps, and a cluster with as many servers and as large heaps is not held to the share.
+Release 0.4.0 refuses a restore with a new field, so backups at level 1 of the formats lack it, and can still need larger heaps.
+
+**Tests.** `faults/operations/twin_refuses_backup.py`, also with `--late`, and `RestorePlanTest`.

@@ -22,6 +22,7 @@ import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
@@ -30,6 +31,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -182,6 +185,56 @@ class RestoreTest {
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
             cluster.awaitWhole();
         }
+    }
+
+    @Test
+    void aChangeWhoseDefinitionIsLostStillPassesItsClientsOn() throws IOException {
+        String shard = "groups/shard-1";
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("queue", QUEUE);
+            backUp(cluster, "a1", CATALOG);
+            cluster.awaitWhole();
+            put(cluster, "queue", 1);
+            assertThat(join(cluster, new Opening(true, 77))).isEqualTo("joined");
+
+            var switching = new CompletableFuture<Deployment>();
+            CatalogView view = ((CatalogDirectory) cluster.member("a1").directory()).view();
+            view.onChange(() -> {
+                Deployment row = view.get().requireDeployed("queue");
+                try {
+                    if (row.stage() == Deployment.Stage.RETIRING) {
+                        Backups.save(cluster, "backup", shard, "a1");
+                        switching.complete(row);
+                    }
+                } catch (IOException e) {
+                    switching.completeExceptionally(e);
+                }
+            });
+            cluster.deploy("queue", "main(a, b, in, out) { sync(a, b) fifo<8>(in, out) }");
+            cluster.stop("a1");
+            rewindView(cluster, "a1", switching.join());
+            Backups.rollBack(cluster, "backup", shard, "a1");
+            putBack(cluster, "a1", CATALOG);
+            cluster.start("a1");
+            recover(cluster, 0, "a1");
+
+            put(cluster, "queue", 2);
+            assertThat(join(cluster, new Opening(false, 76))).isNotEqualTo("joined");
+            assertThat(join(cluster, new Opening(false, 77))).isEqualTo("joined");
+        }
+    }
+
+    private static String join(TestCluster cluster, Opening opening) {
+        var listener = new TestClient.Listener() {
+            @Override
+            public void joined(long generation) {
+                answer.complete(Optional.of("joined"));
+            }
+        };
+        Objects.requireNonNull(cluster.member("a1").leadership(1))
+                .submit(0, engine -> engine.open("queue", "out", "reader", opening, listener));
+        Waiting.done(listener.answer, TestCluster.PATIENCE);
+        return listener.answer.resultNow().orElse("sent away");
     }
 
     @Test
@@ -507,6 +560,35 @@ class RestoreTest {
 
             cluster.start(SERVERS);
             recover(cluster, shard, "d1");
+            assertThat(take(cluster, "queue", 1)).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void aForgottenShardThatReturnsDisplacesAnUnusedOneWithItsId() throws IOException {
+        String[] site = {"d1", "d2", "d3"};
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            Backups.stop(cluster, SERVERS);
+            Backups.save(cluster, "backup", CATALOG, SERVERS);
+            Backups.save(cluster, "backup", VIEW, SERVERS);
+            cluster.start(SERVERS);
+            cluster.start(site);
+            cluster.awaitWhole();
+            cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", false));
+            put(cluster, "queue", 1);
+            int id = cluster.shardOf("queue", "in").id();
+            cluster.members().forEach(member -> member.admin().status(new Status(null)));
+            Backups.stop(cluster, site);
+            cluster.crash(SERVERS);
+            Backups.rollBack(cluster, "backup", CATALOG, SERVERS);
+            Backups.rollBack(cluster, "backup", VIEW, SERVERS);
+            cluster.start("a1", "b1", "c1", "e1");
+            cluster.awaitStatus(
+                    status -> status.shards().stream().anyMatch(shard -> shard.id() == id && shard.leader() != null));
+
+            cluster.start(site);
+            recover(cluster, 0, "a1");
+
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
     }

@@ -7,6 +7,7 @@ import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -57,6 +58,9 @@ public interface Admin {
     void count(long deployment, Consumer<List<Stock>> saved);
 
     Space space(long deployment);
+
+    /** The definition of a part that is here or is arriving. */
+    Optional<Part> definition(long deployment);
 
     /** Those that a part lists for its outcomes, and perhaps its items. If it got them from another shard, that must keep its own until this one's copies have them. */
     void chunks(long deployment, boolean withItems, Consumer<Set<Chunk>> saved);

@@ -42,7 +42,7 @@ class DownloadTest {
                                     "id",
                                     new Backup.Formats("0", 1, 1),
                                     List.of(),
-                                    List.of(new Backup.Capture(1, "s1", 1, true, 0)));
+                                    List.of(new Backup.Capture(1, "s1", 1, true, 0, null)));
                     });
         }
 

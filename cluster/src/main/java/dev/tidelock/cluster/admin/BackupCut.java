@@ -120,6 +120,11 @@ final class BackupCut {
             throw Waiting.unavailable("a shard was added meanwhile");
         }
         return new Backup.Reply(
-                id, Restores.formatsAt(Math.max(Levels.FIRST, listing.level())), listing.connectors(), captures);
+                id,
+                Restores.formatsAt(Math.max(Levels.FIRST, listing.level())),
+                listing.connectors(),
+                captures.stream()
+                        .map(capture -> capture.atLevel(listing.level()))
+                        .toList());
     }
 }

@@ -14,6 +14,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.shard.Orders.Consignment;
+import dev.tidelock.cluster.shard.PartPorts;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
@@ -180,7 +181,7 @@ public final class Inheritance {
         undelivered(Found.stocks(List.copyOf(unassigned.values())), layout)
                 .forEach(stock -> losses.add(holds(stock) + ", and the running connector's definition is lost [--drop '"
                         + stock.name() + "']"));
-        bequeathPorts(layout, after);
+        bequeathPorts(layout, after.plan().parts().getFirst().shard());
     }
 
     /** For a change whose heirs have been chosen already. What has none starts afresh. */
@@ -188,7 +189,18 @@ public final class Inheritance {
         this(stocks, after);
         heirs.forEach((holder, heir) -> hand(found(holder), heir));
         slices.forEach(this::fill);
-        bequeathPorts(layout, after);
+        bequeathPorts(layout, after.plan().parts().getFirst().shard());
+    }
+
+    /** For the ports' stocks alone. */
+    Inheritance(List<Found> stocks, Layout layout, List<PartPorts> after) {
+        stocks.forEach(found -> unassigned.put(name(found.stock()), found));
+        for (PartPorts part : after) {
+            for (PartPorts.Port port : part.ports()) {
+                targets.put(new Layouts.EndName(port.kind(), port.name()), new Target(part.shard(), port.end()));
+            }
+        }
+        bequeathPorts(layout, after.getFirst().shard());
     }
 
     private Inheritance(List<Found> stocks, Definition after) {
@@ -493,8 +505,8 @@ public final class Inheritance {
         return slice.entrance() == null ? target(End.Kind.POP, buffer) : slice.entrance();
     }
 
-    private void bequeathPorts(Layout layout, Definition after) {
-        int keeper = after.plan().parts().getFirst().shard();
+    /** @param keeper the shard that gets the ports which go */
+    private void bequeathPorts(Layout layout, int keeper) {
         List<Found> ports = unassigned.values().stream()
                 .filter(found -> found.stock().kind().port())
                 .toList();

@@ -21,11 +21,20 @@ final class RepairPlan {
 
     private static final int MOVES = 64;
 
+    /** After a recovery, new ids begin among so many, from this one on. */
+    private static final int IDS_AFTER_RECOVERY = 10_000;
+
     private RepairPlan() {}
 
-    /** The ids that no shard has, rising. A recovered catalog may have forgotten a shard whose files are still there. */
+    /**
+     * The ids that no shard has, rising. A catalog may have forgotten a shard, and even its servers. So one that was recovered goes
+     * on from an id that its version picks, which is random.
+     */
     static PrimitiveIterator.OfInt freeIds(Catalog catalog, LiveServers liveServers) {
-        return IntStream.iterate(Shard.CATALOG + 1, id -> id + 1)
+        long recovery = catalog.history().recoveredAt(Shard.CATALOG);
+        int first =
+                recovery == 0 ? Shard.CATALOG + 1 : IDS_AFTER_RECOVERY + Math.floorMod(recovery, IDS_AFTER_RECOVERY);
+        return IntStream.iterate(first, id -> id + 1)
                 .filter(id -> catalog.shards().get(id) == null && !liveServers.isStored(id))
                 .iterator();
     }

@@ -161,6 +161,7 @@ final class RestorePlan {
 
     /** The limits are those of a running server. Values that do not fit are kept on disk, so only what surrounds them counts. */
     private void requireRoom(Catalog placed, long heapBytes) {
+        boolean twin = isNoSmallerThanSource(heapBytes);
         Edit filled = new Edit(placed);
         backup.catalog().deployments().stream().forEach(filled::replace);
         Footprint footprint = new Footprint(placed.merge(filled.entry().delta()));
@@ -176,11 +177,19 @@ final class RestorePlan {
             String tooLarge = "the backup needs more servers or larger heaps: on server " + server.id();
             Footprint.requireRoom(tooLarge + " it would take", footprint.on(server.id()), heapBytes);
             long queueBytes = MemoryPlan.queueBytes(footprint.on(server.id()), heapBytes);
-            if (itemBytes > queueBytes) {
+            if (itemBytes > queueBytes && !twin) {
                 throw refuse("%s its items would take about %d MiB of memory, and the limit for queues is %d MiB"
                         .formatted(tooLarge, Math.ceilDiv(itemBytes, 1 << 20), queueBytes >> 20));
             }
         }
+    }
+
+    /** A share shrinks as connectors and copies are added, so the source may have run with queues over theirs. */
+    private boolean isNoSmallerThanSource(long heapBytes) {
+        return active.size() >= backup.catalog().members().size()
+                && request.shards().stream()
+                        .map(source -> source.capture().serverHeapBytes())
+                        .allMatch(bytes -> bytes != null && bytes <= heapBytes);
     }
 
     private List<Server> at(String site) {

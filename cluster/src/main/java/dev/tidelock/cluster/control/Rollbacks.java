@@ -13,6 +13,7 @@ import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.LastOrder;
+import dev.tidelock.cluster.shard.Queries;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -132,6 +133,8 @@ final class Rollbacks {
         List<LastOrder> orders = askAll(ORDERS).values().stream()
                 .flatMap(each -> each.all().stream())
                 .toList();
+        Namesakes namesakes =
+                new Namesakes(Maps.transformValues(askAll(Queries.SURVEY, false), Queries.Survey::copies));
         Catalog own = view.get();
         writer.updateEvenIfStopped(edit -> {
             Catalog log = edit.base();
@@ -141,7 +144,10 @@ final class Rollbacks {
                     .filter(each -> !log.history().hasGivenUp(each.getKey(), each.getValue()))
                     .map(Map.Entry::getValue)
                     .sorted(Comparator.comparingLong(Catalog::version))
-                    .forEach(each -> edit.takeRowsOf(each, refuted));
+                    .forEach(each -> {
+                        edit.takeRowsOf(each, refuted);
+                        namesakes.settle(edit, each);
+                    });
             views.keySet().forEach(edit::noteHeard);
             edit.nameClusterAs(own);
             edit.noteRecovered(Shard.CATALOG);
@@ -209,10 +215,14 @@ final class Rollbacks {
     }
 
     private <R> Map<String, R> askAll(Method<Boolean, R> method) {
+        return askAll(method, true);
+    }
+
+    private <R> Map<String, R> askAll(Method<Boolean, R> method, boolean request) {
         Set<String> servers = new HashSet<>(callers);
         servers.addAll(view.get().memberIds());
         servers.addAll(writer.committed().memberIds());
-        return calls.answers(servers, server -> calls.call(server, method, true, PATIENCE));
+        return calls.answers(servers, server -> calls.call(server, method, request, PATIENCE));
     }
 
     private Map<String, Catalog> lackedViews(Map<String, Long> versions) {

@@ -16,6 +16,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.cluster.shard.PartPorts;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.upgrade.Conversion;
@@ -213,15 +214,8 @@ final class Rollout {
         Layout layout = deployment.layout();
         Layout before = deployment.other();
         if (before != null && !before.hasRetired()) {
-            Definition after = writer.definition(layout.id());
-            if (after == null) {
-                LOG.warn("The definition of {} is lost, so its clients' latest state cannot be passed on", name);
-            }
-            Inheritance clients = after == null ? null : closePorts(before, after);
-            if (clients != null
-                    && !layout.closedPorts()
-                            .keySet()
-                            .containsAll(clients.closedPorts().keySet())) {
+            Inheritance clients = closePorts(before, ports(layout));
+            if (!layout.closedPorts().keySet().containsAll(clients.closedPorts().keySet())) {
                 // A port that goes has had its first client since the stock was counted.
                 return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(clients.closedPorts()), before);
             }
@@ -425,11 +419,21 @@ final class Rollout {
         return parts;
     }
 
-    private Inheritance closePorts(Layout before, Definition after) {
-        List<Found> ports = freeze(before, before.portShards(), savingPorts(after)).stream()
-                .filter(held -> held.stock().kind().port())
-                .toList();
-        return new Inheritance(ports, before, null, after);
+    /** A recovered catalog may lack the definition, but each new part has its own. */
+    private List<PartPorts> ports(Layout layout) {
+        Definition definition = writer.definition(layout.id());
+        if (definition != null) {
+            return definition.plan().parts().stream().map(PartPorts::of).toList();
+        }
+        return calls.all(
+                layout.shards(),
+                shard -> leaders.call(shard, Queries.PORTS, new Queries.PartOf(shard, layout.id()), ORDER_PATIENCE));
+    }
+
+    private Inheritance closePorts(Layout before, List<PartPorts> after) {
+        Set<String> saving =
+                after.stream().flatMap(part -> part.saving().stream()).collect(Collectors.toSet());
+        return new Inheritance(freeze(before, before.portShards(), saving), before, after);
     }
 
     /** Closes the ports on those shards, and returns what their parts then hold. */
@@ -452,14 +456,6 @@ final class Rollout {
                         .stream()
                         .flatMap(List::stream)
                         .toList());
-    }
-
-    private static Set<String> savingPorts(Definition definition) {
-        return definition.plan().parts().stream()
-                .map(Part::savingPorts)
-                .filter(Objects::nonNull)
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
     }
 
     private static boolean anyBusy(List<Orders.Drain> parts) {
@@ -519,15 +515,9 @@ final class Rollout {
     }
 
     private boolean fill(
-            Orders.Target target,
-            @Nullable Part part,
-            Portion portion,
-            Layout source,
-            @Nullable Inheritance inheritance) {
-        List<Orders.Consignment> consignments =
-                inheritance == null ? List.of() : inheritance.consignments(target.shard());
-        var order = new Orders.Install(
-                target, part, portion, source.id(), consignments, inheritance == null ? 0 : inheritance.heirs());
+            Orders.Target target, @Nullable Part part, Portion portion, Layout source, Inheritance inheritance) {
+        List<Orders.Consignment> consignments = inheritance.consignments(target.shard());
+        var order = new Orders.Install(target, part, portion, source.id(), consignments, inheritance.heirs());
         Duration patience = consignments.isEmpty() ? ORDER_PATIENCE : FILL_PATIENCE;
         String obstacle =
                 leaders.call(target.shard(), Orders.INSTALL, order, patience).hindrance();

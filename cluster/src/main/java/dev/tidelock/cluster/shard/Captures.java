@@ -145,7 +145,13 @@ public final class Captures {
         });
         CopyReport report = copy.report();
         return new Released(
-                new Backup.Capture(order.shard(), self, report.term(), report.used(), copy.heapBytes()),
+                new Backup.Capture(
+                        order.shard(),
+                        self,
+                        report.term(),
+                        report.used(),
+                        copy.heapBytes(),
+                        MemoryPlan.OF_PROCESS.heapBytes()),
                 state instanceof CatalogMachine.Entry whole ? listing(whole.delta()) : null);
     }
 

@@ -138,6 +138,7 @@ public final class Queries {
     }
 
     public static final Method<PartOf, Ends> ENDS = new Method<>("ends", PartOf.class, Ends.class);
+    public static final Method<PartOf, PartPorts> PORTS = new Method<>("part-ports", PartOf.class, PartPorts.class);
     public static final Method<PartOf, Streams> STREAMS = new Method<>("streams", PartOf.class, Streams.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
     public static final Method<Letters.From, Letters.Run> LETTERS =
@@ -174,6 +175,14 @@ public final class Queries {
                         part.shard(),
                         PATIENCE,
                         (admin, done) -> done.complete(new Streams(admin.streams(part.deployment())))));
+        calls.serve(
+                PORTS,
+                part -> look(
+                        part.shard(),
+                        PATIENCE,
+                        (admin, done) -> done.complete(admin.definition(part.deployment())
+                                .map(PartPorts::of)
+                                .orElseGet(() -> PartPorts.ofLostPart(part.shard())))));
         calls.serve(ITEMS, this::items);
         calls.serve(LETTERS, this::letters);
         calls.serve(

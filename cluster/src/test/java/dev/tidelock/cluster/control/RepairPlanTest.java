@@ -64,6 +64,14 @@ class RepairPlanTest {
     }
 
     @Test
+    void aRecoveredCatalogLeavesTheNextIdsToTheShardsThatItMayHaveForgotten() {
+        Catalog recovered = Catalogs.edited(Catalogs.crowd(1), edit -> edit.noteRecovered(Shard.CATALOG));
+
+        assertThat(RepairPlan.freeIds(recovered, LiveServers.EVERYONE).nextInt())
+                .isBetween(10_000, 20_000);
+    }
+
+    @Test
     void aMachineWhoseShardsAreFullGetsAnotherFromItsReserve() {
         enrol(39, 3, 3, 0.3);
         Shard full = catalog.dataShards().getFirst();

@@ -92,6 +92,10 @@ public final class Arrivals {
                 .findAny();
     }
 
+    public Optional<Part> definition(long deployment) {
+        return Optional.ofNullable(filling.get(deployment)).map(PartStore::part);
+    }
+
     public void remove(long deployment) {
         progress.remove(deployment);
         PartStore part = filling.remove(deployment);

@@ -57,6 +57,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -357,6 +358,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             part.store.forEachOutcomeChunk(chunks::add);
         }
         context.afterCommit(() -> saved.accept(chunks));
+    }
+
+    @Override
+    public Optional<Part> definition(long deployment) {
+        AssembledPart part = parts.get(deployment);
+        return part == null ? arrivals.definition(deployment) : Optional.of(part.store.part());
     }
 
     @Override
