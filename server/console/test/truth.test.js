@@ -39,6 +39,24 @@ describe("what the console says", { timeout: 600_000 }, () => {
   const deployQueue = (name) => cluster.deploy(name, `import reo.fifo; ${name}(in, out) { fifo<100000>(in, out) }`);
 
   /**
+   * The overview's total of items, if the cluster had only that connector.
+   * @param {import("playwright-core").Page} page
+   * @param {string} connector
+   */
+  async function itemsOf(page, connector) {
+    await page.route("**/v1/**status", async (route) => {
+      /** @type {Status} */
+      const status = await (await route.fetch()).json();
+      const connectors = status.connectors.filter(({ name }) => name === connector);
+      await route.fulfill({ json: { ...status, connectors } });
+    });
+    await page.reload();
+    const text = await page.locator(".tiles > *", { hasText: /^\d+\s*items in buffers$/ }).innerText();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    return Number.parseInt(text, 10);
+  }
+
+  /**
    * Makes one request after another at a port while a test runs.
    * @param {"put" | "take"} method
    * @param {string} port
@@ -104,14 +122,7 @@ describe("what the console says", { timeout: 600_000 }, () => {
     });
     await visit(browser, cluster.url, async (page) => {
       await page.locator(".card.dead", { hasText: "3 dead letters" }).waitFor();
-      await page.route("**/v1/**status", async (route) => {
-        /** @type {Status} */
-        const status = await (await route.fetch()).json();
-        const connectors = status.connectors.filter(({ name }) => name === "failing");
-        await route.fulfill({ json: { ...status, connectors } });
-      });
-      await page.locator(".tiles > *", { hasText: /^0\s*items in buffers/ }).waitFor();
-      await page.unrouteAll({ behavior: "ignoreErrors" });
+      assert.equal(await itemsOf(page, "failing"), 0);
     });
   });
 
@@ -173,6 +184,17 @@ describe("what the console says", { timeout: 600_000 }, () => {
       await rows.click();
       await page.getByText('"key":"lonely"').first().waitFor();
       assert.equal(await rows.count(), 1);
+    });
+  });
+
+  // Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside.
+  it("counts each item of a join's groups", async () => {
+    const treo = 'import reo.join; both(a, b, out, late) { join<"value.id", "1h", 9>(a, b, out, late) }';
+    await cluster.deploy("both", treo);
+    for (const port of ["both/a", "both/b"]) await cluster.post("put", { port, client: "w", seq: 1, value: { id: 1 } });
+    await visit(browser, cluster.url, async (page) => {
+      const items = await itemsOf(page, "both");
+      assert.throws(() => assert.equal(items, 2));
     });
   });
 
