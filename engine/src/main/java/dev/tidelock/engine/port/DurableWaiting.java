@@ -1,6 +1,5 @@
 package dev.tidelock.engine.port;
 
-import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
@@ -9,6 +8,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.engine.turn.Timers;
+import dev.tidelock.model.JobItems;
 import dev.tidelock.model.Value;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -191,7 +191,7 @@ final class DurableWaiting {
     /** The takes of a worker that is away end within half a job's lease, or they would get that job again until it had no tries left. */
     void noteTaken(Value item) {
         if (dismissal == null && EphemeralNames.isEphemeral(lane) && !lane.isConnected()) {
-            long leaseMillis = JobResult.Ticket.leaseMillisOf(item);
+            long leaseMillis = JobItems.leaseMillisOf(item);
             if (leaseMillis > 0) {
                 dismissal = context.timers.after(
                         Math.min(Absence.LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(leaseMillis / 2)), () -> {

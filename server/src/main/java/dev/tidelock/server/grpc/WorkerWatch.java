@@ -1,9 +1,9 @@
 package dev.tidelock.server.grpc;
 
-import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.client.proto.NotCompleted;
 import dev.tidelock.client.proto.Request;
 import dev.tidelock.client.proto.Takes;
+import dev.tidelock.model.JobItems;
 import dev.tidelock.model.Value;
 import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.ports.PortResponse;
@@ -59,7 +59,7 @@ final class WorkerWatch {
         }
         Value item = response.completions().lastItem();
         if (item != null) {
-            long millis = JobResult.Ticket.leaseMillisOf(item);
+            long millis = JobItems.leaseMillisOf(item);
             if (millis != portLeaseMillis.get()) {
                 portLeaseMillis.set(millis);
             }
