@@ -26,9 +26,9 @@ A move or an install that was under way ends first, since it needs nothing that 
 
 **Tokens or items.** Counting every token as an item would have made each old sequencer need `--force`, and refused changes that were accepted before. So the
 conversion compares values: what a connector holds beyond the tokens that it starts with counts as items, there and in all buffers behind. The first plan
-looked at a running connector, which can miss an item between two shards. It now pauses the connector. If it cannot read, everything counts.
+looked at a running connector, which can miss an item between two shards. It now pauses the connector. If it cannot read, everything counts. So it does if [a put port that had clients is gone](bugs/old-data-is-guessed.md).
 
-**A half-installed change.** Keeping 0.2.0's matching would have cost about 900 lines. The installed parts have fired since, so they no longer hold what they
+**A half-installed change.** Items go [where 0.2.0's matching says](bugs/old-data-is-guessed.md). The installed parts have fired since, so they no longer hold what they
 were given, but a ring's tokens cannot have left them. Their number tells whether the ring was kept or started afresh. If it fits neither, the change stops and asks.
 
 **Saving ports.** A part without a list saves at every port, which is only slower. The catalog has the whole region, and sends the list as one effect. Deploying the
@@ -43,9 +43,7 @@ was moved long ago and has run since. The broken seal is saved before the view i
 
 ## What is left
 
-- An item that has the very bytes of a token, and has taken the place of one that left, passes for it.
-- If 0.3.0 has changed such a connector, or refused to, it recorded its own guess. That cannot be told from a true record.
-- Items in a half-installed change of 0.2.0 go where today's matching says. Only rings are checked against the installed parts.
+- Release 0.4.0 compared values alone, and kept 0.3.0's guess. Its record cannot be told from a true one.
 - The conversion writes each row anew. So a part of an undeployed connector, which 0.3.0 had set aside on a restored shard, is retired and keeps only its outcomes.
 
 ## Limits
@@ -53,8 +51,7 @@ was moved long ago and has run since. The broken seal is saved before the view i
 | Limit | Reason |
 |---|---|
 | Copies that forked before the upgrade to 0.4.0 are not told apart, if they were rolled back block by block or copied without their files' times. Upgrade from folders that last ran together. | Their logs have no marks. |
-| In a connector that 0.1.0 or 0.2.0 deployed, an item from a port that is gone can pass for an initial token, which a plain `undeploy` drops. It must have the bytes of a token that has left, or 0.3.0 must have changed the connector or refused to. | Those releases did not record where an item came from, and 0.3.0 recorded a guess. |
-| The items of a change that 0.2.0 left half installed go [where this release would put them](../docs/operations.md#where-held-items-go). Finish changes before the upgrade. | It did not record its choice. |
+| In a connector that 0.1.0 or 0.2.0 deployed and 0.4.0 converted, an item from a port that is gone can pass for an initial token, which a plain `undeploy` drops. It must have the bytes of a token that has left, or 0.3.0 must have changed the connector or refused to. | Those releases did not record where an item came from, and 0.3.0 recorded a guess. |
 
 ## The rules as built
 

@@ -6,18 +6,45 @@ A change was accepted unless an objection to one buffer fired. But an item has c
 
 ## Rule
 
-`Hops` cuts both connectors apart at their ports and holders. The *edit* is every hop that differs. `EditZone` then asks two things of each old holder:
+`Hops` cuts both connectors apart at their ports and holders. The *edit* is every hop that differs. `Spread` then asks two things of each old holder:
 
 - Is the edit **behind** it: upstream, or on another branch of a fork upstream?
 - Is the edit **ahead** of it: downstream, or on two ways into a channel where its items meet others?
 
 With only the first, an item ends as in the old connector, and with only the second as in the new. With both, the change is refused. An item that is carried with an edit behind it is marked, so the next change counts that edit too. A poor pairing only makes the edit larger.
 
-A keyed buffer's new times are an edit at its exit. Two things are let through: ports that come and go at a running total, and items with nothing but new readers' branches on both sides.
+`EditZone` parts the edit by kind, and lets these pairs through:
+
+| Behind | Ahead | Why |
+|---|---|---|
+| A new reader | A new reader | The item ends as before at all old ports. |
+| A lost reader | A lost reader | It ends as before at all that stay. |
+| A new or lost reader, in an earlier change | A shorter wait, or a transformer that no route depends on | It reaches the ports that it would have. Not so behind an edited filter, which may drop it for the reader that it has missed. |
+| A longer wait | Such a transformer, a lost reader, or a shorter time of the only wait | It waits as long as one of the connectors says. |
+
+A reader's expression that can fail stops the item for all readers, so it counts for more. A longer wait is never ahead, a shorter one never behind, and a lease is no edit. So one new time is accepted in a loop too.
+A pair is one item, so an edit that copies reach only as a pair is not behind either. Ports may come and go at a running total.
 
 An edit behind can also let later items pass held ones. So it is refused if it lies on the way to one of their readers, and their writers have a way round the holder to that reader. Lanes that a ring of tokens keeps in turn are excepted.
 
-A dead letter counts as content of the holder that it left. A change does not read the letters, so it is not refused for them. It records in `Lineage.Rename` which holders they can no longer go back to. Release 0.4.0 ignores the new fields, and drops them when it makes a change, after which older letters stay.
+A dead letter counts as content of the holder that it left. A change does not read the letters, so it is not refused for them. It records each holder's position in a `Lineage.Rename`, and a retry goes through these as an item would have.
+Release 0.4.0 ignores the new fields, and drops them when it makes a change, after which older letters stay.
+
+## The oracle
+
+`ArbitraryChangesTest` grows graphs from every kind of primitive, runs them by the reference semantics with readers that stay away, edits each four times, and retries letters. Values record the expressions and delays that they pass.
+Such graphs have choices, so there is no one right answer to compare with. Instead all that befell a held item needs a *witness*: a run of one of its connectors, unchanged, that gives it the same values at all ports together, as short a wait, or a like disorder.
+
+It excuses what no change could help:
+
+- Readers that came or went are judged each by itself, unless the item reached nobody, or readers that no connector had together.
+- Counts are not compared where a variable repeats items, a run never rests, an item is still a letter, or a retry has given items other partners. Values and waits still are.
+- A series with a connector that lets nothing through has no witnesses.
+
+Its letters come only from fifos, and it does not check which other item a partner is. `PartwayItemsTest` and `InheritanceTest` have examples of those.
+
+With 0.4.0's objections alone, it failed within its first 1,000 series. With the check, it found [five more causes](bugs/arbitrary-edits.md).
+Then 100,000 edits passed, in 25,000 series (`-Dedits=100000`). Of those, 34,781 were accepted with items held, and 2,202 letters went back. CI runs 1,600.
 
 ## Options
 
@@ -27,10 +54,10 @@ A dead letter counts as content of the holder that it left. A change does not re
 | Pair every channel | Not built: digests of hops need no pairing, and ignore syncs and names |
 | Count a new reader as ahead | Built first. It refused two subscribers added in a row (`second_new_reader_is_refused`) |
 | Never count a new reader as ahead, nor a lone new time | Built second. Both let [an edit behind](bugs/new-reader-doubles-delivered-items.md) [pair up with them](bugs/retimed-delay-frees-item-early.md) |
-| Mark with `cameOtherwise` | Built first. An older objection then refused the same case, so the mark is `metFewer` |
+| One kind of edit, with a new time at its buffer's exit | Built third. It refused a new lease in a loop, and any edit after a new subscriber |
+| Let a guard that goes count for nothing | A window's drain could then move across its items, which took a second credit |
+| Delete the analysis of cells and totals with the objections | Not done: a variable is never empty, so its threshold could never be edited, nor a total gain a reader |
 
-## Cost, and what is left
+## Cost
 
-The check is coarse. It refuses harmless edits in loops, around joins and on two branches, such as one expression in a component that two subscribers use.
-
-The older objections are still there, since the check relies on them for a cell's own rules, totals and new readers. `RandomRewiringTest` now demands one connector for each item across ports, but draws only trees of fifos, cells and expressions, with no keyed buffers or letters. `PartwayItemsTest` has examples of those.
+The check does not read expressions. It refuses harmless edits in loops and on two branches, such as one expression in a component that two subscribers use, or behind lanes whose filters exclude each other.

@@ -6,16 +6,18 @@ expression.
 --way earlier: a filter before the queue was once edited while the queue held an order. That order has long been
 taken when a new one is put and becomes a letter. The mend does carry another item in that very buffer. --way
 subscriber: the earlier change only added a subscriber with a queue of its own. With --control the queue was empty
-at the earlier change.
+at the earlier change. --way second and --way delay: as earlier, but the letter leaves a second queue, or a delay.
 """
 
 from harness.cluster import Cluster, Verdict, options, require, run, say
 
 
 def case() -> Verdict:
-    chosen = options(way=("earlier", "subscriber"), control=False)
+    chosen = options(way=("earlier", "subscriber", "second", "delay"), control=False)
     first = '(in, out) { filter<"value.n > 0">(in, a) fifo<9>(a, b) transformer<"value.teu">(b, out) }'
-    if chosen.way == "earlier":
+    queues = {"second": 'fifo<9>(a, m) filter<"true">(m, n) fifo<9>(n, b)', "delay": 'delay<"1ms", 9>(a, b)'}
+    first = first.replace("fifo<9>(a, b)", queues.get(chosen.way, "fifo<9>(a, b)"))
+    if chosen.way != "subscriber":
         second = first.replace("> 0", ">= 0")
     else:
         second = first.replace("(in, out) {", "(in, out, audit) { fifo<9>(in, audit)")

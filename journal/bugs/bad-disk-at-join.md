@@ -13,6 +13,6 @@
 **The rest.** A connector that was placed on the shard before the server's first report of its disk still waited for that disk. Forming such a shard by force had been set aside, since a new leader
 of the catalog cannot tell that it has never run. But the catalog can: a connector that is still being installed for the first time has served nobody. So `Repairs` now forms a shard that only such
 connectors use, as soon as the server says that it is unfit. Making deploys wait for a shard's first leader was rejected, since a shard for `durability: site` is made by its deploy.
-A change of a running connector that picks such a shard is not covered by this.
+The same holds for a change that has not begun to install, which was refused after 10 s, and for a deploy that is being given up.
 
 **Test.** `UnfitDiskTest.aShardFormsWithoutAServerThatJoinsWithAFullDisk` and `evenIfAConnectorIsPlacedOnItBeforeTheDiskFails`.

@@ -22,4 +22,4 @@ Each deploy takes one more record of the catalog, and one more commit at its sha
 
 ## What is left, and what was set aside
 
-Giving up still waits for every shard of the deploy to answer.
+Like any undeploy, giving up needs a leader at every shard. One that [could not form](bad-disk-at-join.md) is formed for it.

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnfitDiskTest {
     private static final Duration REPLACE_AFTER = Duration.ofSeconds(4);
@@ -114,20 +116,27 @@ class UnfitDiskTest {
         }
     }
 
-    @Test
-    void evenIfAConnectorIsPlacedOnItBeforeTheDiskFails() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evenIfAConnectorIsPlacedOnItBeforeTheDiskFails(boolean byAChange) {
         var placed = new CompletableFuture<Boolean>();
         try (TestCluster cluster = TestCluster.start(directory, Duration.ofSeconds(2), "a1", "b1", "c1")) {
+            if (byAChange) {
+                cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "a"));
+            }
             cluster.disks.put("d1", InterceptedDisk.before("write", () -> {
                 placed.get();
                 throw new IOException("No space left on device");
             }));
+            CompletableFuture<Void> deploy;
             try {
                 cluster.start("d1");
                 cluster.awaitStatus(status -> status.shards().size() == 4 || isAway(status, "d1"));
-                var deploy = CompletableFuture.runAsync(
+                deploy = CompletableFuture.runAsync(
                         () -> cluster.deploy("queue", "main(in, out) { fifo<8>(in, out) }", TestCluster.at("*", "d")));
-                cluster.awaitStatus(status -> !status.connectors().isEmpty() || deploy.isDone());
+                cluster.awaitStatus(status -> status.connectors().stream()
+                                .anyMatch(connector -> !connector.state().equals("running"))
+                        || deploy.isDone());
             } finally {
                 placed.complete(true);
             }
@@ -136,6 +145,8 @@ class UnfitDiskTest {
             cluster.awaitStatus(status -> status.unavailable() == 0
                     && status.connectors().stream()
                             .allMatch(connector -> connector.state().equals("running")));
+            assertThat(deploy.handle((_, failure) -> String.valueOf(failure)).join())
+                    .doesNotContain("cannot be stopped");
         }
     }
 }

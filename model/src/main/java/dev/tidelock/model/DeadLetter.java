@@ -1,5 +1,6 @@
 package dev.tidelock.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -21,8 +22,18 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
      * @param buffer the end that the item came from
      * @param deployment the one in which the end had that name
      * @param step the one that set it aside, which tells letters with equal items apart
+     * @param number the item's in its buffer. Null below level 2 of the formats
      */
-    public record Cause(String buffer, String expression, String error, long epochMillis, long step, long deployment) {}
+    public record Cause(
+            String buffer,
+            String expression,
+            String error,
+            long epochMillis,
+            long step,
+            long deployment,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long number) {}
 
     public static DeadLetter open(Value stored) {
         ByteString bytes = stored.bytes();

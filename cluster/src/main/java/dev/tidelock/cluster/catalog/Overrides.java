@@ -1,10 +1,12 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.common.base.Splitter;
+import dev.tidelock.compiler.compare.EditKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +27,22 @@ public record Overrides(
      * A dead letter, by its place in the deployment that is changed.
      *
      * @param origin the end by which it left the buffer or cell to which it goes back, or null if it is dropped
+     * @param past the edits that its item may have passed
      */
     public record Letter(
             long deployment,
             String buffer,
             long number,
-            @Nullable String origin) {}
+            @Nullable String origin,
+            Set<EditKind> past) {
+        public Letter {
+            past = Objects.requireNonNullElse(past, Set.of());
+        }
+
+        public Letter(long deployment, String buffer, long number, @Nullable String origin) {
+            this(deployment, buffer, number, origin, Set.of());
+        }
+    }
 
     /**
      * How far a call has got.

@@ -2,6 +2,8 @@ package dev.tidelock.cluster.control;
 
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.compiler.compare.EditKind;
+import dev.tidelock.compiler.compare.Position;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
@@ -42,6 +44,9 @@ final class CarryOver {
 
     /** Empty holders among items, whose own tokens are out while the change gives them others or none. */
     private final List<Match> lenders = new ArrayList<>();
+
+    /** The holders for which an operator is asked already. */
+    private final Set<Holder> doubted = new HashSet<>();
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
@@ -91,59 +96,48 @@ final class CarryOver {
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
                 succession.stranded(holder -> withItems.contains(holder) || holder.hasSlotIn(origins)),
-                origins);
+                overrides.letters());
         present = itemHistories.present();
     }
 
     /** A dead letter counts as content of the holder that it left, so it can go back only where items would be carried. */
     Optional<Lineage.Rename> waysBack(long deployment, Consumer<String> notes) {
         Map<String, String> heirs = new TreeMap<>();
-        List<String> editBehind = new ArrayList<>();
-        List<String> editAhead = new ArrayList<>();
-        Set<Holder> pastEarlierEdit = itemHistories.everCameOtherwise();
+        Map<String, Position> positions = new TreeMap<>();
+        Map<String, Lineage.Suspects> suspects = new TreeMap<>();
         Map<Holder, Match> matches = new LinkedHashMap<>();
         succession.matches().forEach(match -> matches.put(match.before(), withChosenHeir(match)));
         kept.forEach(match -> matches.put(match.before(), match));
+        Map<String, Set<EditKind>> pasts = present.pastsOfLetters();
         matches.forEach((holder, match) -> {
             String name = holder.slots().getFirst().name();
             Holder heir = match.heir();
-            boolean earlier = pastEarlierEdit.contains(holder);
-            if (heir == null
-                    || (!isKept(holder)
-                            && (match.objection() != null
-                                    || (earlier
-                                            ? match.position().isPartwayAfterChange()
-                                            : match.position().isPartway())))) {
-                heirs.put(name, Lineage.GONE);
-                if (heir != null) {
-                    notes.accept("any dead letters from %s could not be retried afterwards [--keep '%s']"
-                            .formatted(name(holder), holder.name()));
-                }
-                return;
-            }
-            heirs.put(name, heir.slots().getFirst().name());
+            Position position = isKept(holder) ? match.position().cleared() : match.position();
+            Lineage.Suspects own = present.suspectsIn(name);
+            boolean barred = position.isPartway(Set.of());
+            heirs.put(
+                    name,
+                    heir == null || barred
+                            ? Lineage.GONE
+                            : heir.slots().getFirst().name());
             heirs.remove(name, name);
-            if (earlier || match.position().editBehind()) {
-                editBehind.add(name);
+            if (heir != null && position.isPartway(Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of())))) {
+                notes.accept("any dead letters from %s%s could not be retried afterwards [--keep '%s']"
+                        .formatted(
+                                name(holder),
+                                barred ? "" : " that may be older than an earlier change",
+                                holder.name()));
             }
-            if (match.position().isPartwayAfterChange() && !isKept(holder)) {
-                editAhead.add(name);
+            if (heir != null && !barred) {
+                positions.put(name, position);
+                positions.remove(name, Position.APART);
+                suspects.put(name, own);
             }
         });
-        return heirs.isEmpty() && editBehind.isEmpty() && editAhead.isEmpty()
+        suspects.values().removeIf(own -> own.past().isEmpty());
+        return heirs.isEmpty() && positions.isEmpty() && suspects.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Lineage.Rename(deployment, heirs, editBehind, editAhead));
-    }
-
-    /** What {@link #present} no longer says of the holders from which marked items may have become letters. */
-    Optional<Lineage.Rename> pastOfLetters(long deployment) {
-        List<String> names = itemHistories.everCameOtherwise().stream()
-                .map(holder -> holder.slots().getFirst().name())
-                .sorted()
-                .toList();
-        return names.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Lineage.Rename(deployment, Map.of(), names, List.of()));
+                : Optional.of(new Lineage.Rename(deployment, heirs, positions, suspects));
     }
 
     /**
@@ -161,6 +155,8 @@ final class CarryOver {
             carry(match, reseeded);
             return true;
         }
+        // Credits that were used up in the old way may never come back in the new.
+        reseeded |= match.spentOtherwise();
         if ((reseeded || heir == null) && before.startsWithTokens()) {
             lenders.add(match);
         }
@@ -222,6 +218,7 @@ final class CarryOver {
     }
 
     private void object(Holder holder, String objection) {
+        doubted.add(holder);
         losses.add(holds(holder) + ", and " + objection + flags(holder));
     }
 
@@ -245,7 +242,7 @@ final class CarryOver {
             Optional<Holder> suspect = undecided.stream()
                     .filter(holder -> getsTokens(lender) || (amongTokens && line.contains(holder)))
                     .findFirst();
-            if (suspect.isPresent()) {
+            if (suspect.isPresent() && !doubted.contains(suspect.get())) {
                 losses.add(name(lender.before()) + (lender.heir() == null ? " would go" : " would start afresh")
                         + ", while held items may have its tokens" + flags(suspect.get()));
             }

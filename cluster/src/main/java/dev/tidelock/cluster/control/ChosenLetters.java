@@ -40,11 +40,10 @@ final class ChosenLetters {
                 if (!retry) {
                     found.add(new Overrides.Letter(deployment, buffer, letter.number(), null));
                 } else if (cause != null) {
-                    String origin =
-                            requireNonNull(running.lineage()).heirOf(cause.buffer(), cause.deployment(), deployment);
-                    if (origin != null) {
-                        found.add(new Overrides.Letter(deployment, buffer, letter.number(), origin));
-                    }
+                    requireNonNull(running.lineage())
+                            .wayBack(cause.buffer(), cause.deployment(), cause.number(), deployment)
+                            .ifPresent(way -> found.add(
+                                    new Overrides.Letter(deployment, buffer, letter.number(), way.end(), way.past())));
                 }
             }
         }

@@ -323,7 +323,7 @@ public final class Inheritance {
         destinations.addAll(carryOver.destinations);
         restarts.addAll(carryOver.restarts);
         lineage = carryOver.lineage;
-        present = carryOver.present.with(0, past.renames(), past.tracedSince());
+        present = carryOver.present;
         tracedSince = Objects.requireNonNullElse(past.tracedSince(), layout.id());
         carryOver.kept.forEach(match -> hand(found(match.before()), requireNonNull(match.heir())));
         for (Match match : succession.matches()) {
@@ -333,11 +333,6 @@ public final class Inheritance {
                 .anyMatch(letters -> total(letters) > 0)) {
             renames = Stream.concat(past.renames().stream(), carryOver.waysBack(layout.id(), restarts::add).stream())
                     .toList();
-            List<Lineage.Rename> ifRefused = Stream.concat(
-                            past.renames().stream(), carryOver.pastOfLetters(layout.id()).stream())
-                    .distinct()
-                    .toList();
-            present = carryOver.present.with(0, ifRefused, past.tracedSince());
         }
     }
 

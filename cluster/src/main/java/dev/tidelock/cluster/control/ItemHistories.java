@@ -2,14 +2,23 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Lineage;
+import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.compiler.compare.EditKind;
+import dev.tidelock.compiler.compare.Position;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +26,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,84 +35,53 @@ import org.jspecify.annotations.Nullable;
  * connector, and so would let two changes do what it refuses to one.
  */
 final class ItemHistories {
-    /** As a mark, where retried letters have no known number or fingerprint. A refusal narrows it. */
+    /** As the mark of a cell that gets a retried letter, whose fingerprint is not known. A refusal narrows it. */
     private static final long WHATEVER_IT_HOLDS = Long.MAX_VALUE;
 
     private final Succession succession;
     private final Function<Holder, List<Stock>> stocks;
     private final Lineage lineage;
 
-    private final Set<Holder> cameOtherwise;
-    private final Set<Holder> metFewer;
-    private final Set<Holder> wentElsewhere;
+    /** The edits of earlier changes that the items of each holder may have passed. */
+    private final SetMultimap<Holder, EditKind> pasts = HashMultimap.create();
+
     private final Set<Holder> feedingFormerReaders;
 
     ItemHistories(Succession succession, Lineage lineage, Function<Holder, List<Stock>> stocks) {
         this.succession = succession;
         this.stocks = stocks;
         this.lineage = lineage;
-
-        cameOtherwise = whereabouts(lineage.cameOtherwise());
-        metFewer = whereabouts(lineage.metFewer());
-        wentElsewhere = whereabouts(lineage.wentElsewhere());
+        lineage.marks().forEach((kind, marks) -> whereabouts(marks).forEach(holder -> pasts.put(holder, kind)));
         feedingFormerReaders = succession.heirsThatFeed(Set.copyOf(lineage.formerReaders()));
     }
 
-    /** Like {@link Match#objection}, for the items of earlier connectors too. */
+    /** Why items that went to the heir could end as in no one connector, as the end of a sentence. */
     @Nullable
     String objection(Match match) {
-        String objection = objectionToRoutes(match);
-        if (objection != null || match.sameTotal()) {
-            return objection;
-        }
         Holder holder = match.before();
-        Succession.Position position = match.position();
-        if (position.isPartway()) {
+        Position position = match.position();
+        boolean editBehind = position.behind().contains(EditKind.OTHER);
+        boolean earlierEdit = pasts.containsEntry(holder, EditKind.OTHER);
+        if (match.sameTotal()) {
+            if (match.newPort() && (editBehind || earlierEdit) && mayContainItems(holder)) {
+                return "would give a new port a total that may contain items from before a change of the way to it, so the port needs a total of its own";
+            }
+            // A port that left a total must not come back by another way, which would be an edit in two changes.
+            if (!earlierEdit || !feedingFormerReaders.contains(match.heir())) {
+                return null;
+            }
+        }
+        if (position.isPartway(Set.of())) {
             return "its items or their copies may have passed one part of the change, with another still ahead";
         }
-        boolean pastChange = cameOtherwise.contains(holder) || metFewer.contains(holder);
-        boolean pastEdit = pastChange && wentElsewhere.contains(holder);
-        if ((pastChange && position.isPartwayAfterChange()) || (pastEdit && position.anyAhead())) {
+        if (position.isPartway(pasts.get(holder))) {
             return "the change lies ahead of items that may be from before a change behind them";
         }
-        boolean passed = (position.editBehind() && succession.canBePassed(holder, false))
-                || (pastEdit && succession.canBePassed(holder, true));
+        boolean passed = (editBehind && succession.canBePassed(holder, false))
+                || (earlierEdit && succession.canBePassed(holder, true));
         return passed && !holder.register()
                 ? "later items could go another way to the same reader, and pass them"
                 : null;
-    }
-
-    /** The holders that items from behind an earlier edit, other than a new reader, can have been in during this deployment. */
-    Set<Holder> everCameOtherwise() {
-        Map<String, Long> marks = new TreeMap<>(lineage.cameOtherwise());
-        marks.putAll(Maps.filterKeys(lineage.metFewer(), lineage.wentElsewhere()::containsKey));
-        Set<Holder> holders = beyond(marks);
-        succession.matches().stream()
-                .map(Match::before)
-                .filter(holder -> marks.containsKey(holder.name()))
-                .forEach(holders::add);
-        return holders;
-    }
-
-    private @Nullable String objectionToRoutes(Match match) {
-
-        boolean slips = match.easierWayOut() && metFewer.contains(match.before());
-        if (match.objection() != null || (match.sameWayOut() && !slips)) {
-            return match.objection();
-        }
-        boolean came = cameOtherwise.contains(match.before()) || slips;
-        boolean returns = wentElsewhere.contains(match.before()) && feedingFormerReaders.contains(match.heir());
-        if (match.sameTotal() && match.newPort() && (came || !match.sameWayIn()) && mayContainItems(match.before())) {
-            return "would give a new port a total that may contain items from before a change of the way to it, so the port needs a total of its own";
-        }
-        // A port that left a total must not come back by another way, which would be an edit in two changes.
-        if (match.sameTotal() && !(came && returns)) {
-            return null;
-        }
-        if (came) {
-            return "the way from it changes, while it may hold items from before a change of the way to it";
-        }
-        return returns ? "would serve a reader that may have had the same items before an earlier change" : null;
     }
 
     /** A list, a record or a text that grows from item to item may have them as they came. */
@@ -114,12 +94,12 @@ final class ItemHistories {
      * those contents leave, even where nothing had told the old items from the new.
      */
     Lineage present() {
-        return new Lineage(
-                lineage.stranded(),
-                narrow(lineage.cameOtherwise()),
-                narrow(lineage.metFewer()),
-                narrow(lineage.wentElsewhere()),
-                lineage.formerReaders());
+        return Lineage.of(
+                        lineage.stranded(),
+                        Map.copyOf(Maps.transformValues(lineage.marks(), this::narrow)),
+                        lineage.formerReaders(),
+                        lineage.suspects())
+                .with(0, lineage.renames(), lineage.tracedSince());
     }
 
     private Map<String, Long> narrow(Map<String, Long> marks) {
@@ -145,45 +125,64 @@ final class ItemHistories {
     }
 
     /** @param carried the matches whose items go to their heirs */
-    Lineage next(List<Match> carried, List<String> stranded, Set<String> lettersOrigins) {
-        Set<String> readers = new TreeSet<>(succession.readersThatLoseWriters());
-        boolean readersLeave = !readers.isEmpty();
-        if (carried.stream().map(Match::before).anyMatch(wentElsewhere::contains)) {
-            readers.addAll(lineage.formerReaders());
+    Lineage next(List<Match> carried, List<String> stranded, List<Overrides.Letter> letters) {
+        Table<EditKind, String, Long> marks = TreeBasedTable.create();
+        Map<Holder, Long> counts = new HashMap<>();
+        Set<String> readers = new TreeSet<>();
+        for (Match match : carried) {
+            Holder heir = requireNonNull(match.heir());
+            counts.merge(
+                    heir,
+                    stocks.apply(match.before()).stream()
+                            .mapToLong(Stock::items)
+                            .sum(),
+                    Long::sum);
+            Sets.union(pasts.get(match.before()), match.position().behind())
+                    .forEach(kind -> marks.put(kind, heir.name(), inherited(match.before(), stocks)));
         }
-        Map<String, Long> pastEdits =
-                marks(carried, match -> !match.sameWayIn() || cameOtherwise.contains(match.before()));
-
-        Set<String> returning = Set.copyOf(Sets.intersection(lettersOrigins, lineage.withLettersPastEdits()));
-        Set<Holder> suspects = everCameOtherwise();
-        for (Match match : succession.matches()) {
-            Holder holder = match.before();
-            Holder heir = match.heir();
-            if (heir != null && holder.hasSlotIn(suspects.contains(holder) ? lettersOrigins : returning)) {
-                pastEdits.put(heir.name(), WHATEVER_IT_HOLDS);
+        if (carried.stream().anyMatch(Match::sameTotal)) {
+            readers.addAll(succession.lostReaders(lineage.formerReaders()));
+        }
+        Map<String, Holder> heirs = new HashMap<>();
+        succession.matches().stream()
+                .filter(match -> match.heir() != null)
+                .forEach(match -> match.before().slots().forEach(slot -> heirs.put(slot.name(), match.heir())));
+        for (Overrides.Letter letter : letters) {
+            String end = letter.origin();
+            Holder heir = end == null ? null : heirs.getOrDefault(end, heirs.get(Buffer.nameAt(end)));
+            if (heir != null) {
+                counts.merge(heir, 1L, Long::sum);
+                letter.past()
+                        .forEach(kind ->
+                                marks.put(kind, heir.name(), heir.kind() == End.Kind.CELL ? WHATEVER_IT_HOLDS : 0));
             }
         }
-        Map<String, Long> served = marks(
-                carried,
-                match -> readersLeave || match.position().editBehind() || wentElsewhere.contains(match.before()));
-        return new Lineage(
+        return Lineage.of(
                 stranded,
-                pastEdits,
-                marks(
-                        carried,
-                        match -> match.harderWayIn()
-                                || (match.position().anyBehind() && !match.sameTotal())
-                                || metFewer.contains(match.before())),
-                served,
-                served.isEmpty() ? List.of() : List.copyOf(readers));
+                Maps.transformValues(marks.rowMap(), TreeMap::new),
+                List.copyOf(readers),
+                marks.isEmpty() ? Map.of() : suspects(marks, counts));
     }
 
-    private Map<String, Long> marks(List<Match> carried, Predicate<Match> chosen) {
-        Map<String, Long> marks = new TreeMap<>();
-        for (Match match : carried.stream().filter(chosen).toList()) {
-            marks.put(requireNonNull(match.heir()).name(), inherited(match.before(), stocks));
+    /** Where marked items can get to. In a row of queues they come first, and the items that a fifo starts with count up to 0. */
+    private Map<String, Lineage.Suspects> suspects(Table<EditKind, String, Long> marks, Map<Holder, Long> counts) {
+        SetMultimap<Holder, EditKind> reached = HashMultimap.create();
+        for (EditKind kind : marks.rowKeySet()) {
+            Predicate<Holder> marked = holder -> marks.contains(kind, holder.name());
+            Stream.concat(counts.keySet().stream().filter(marked), succession.beyondHeirs(marked).stream())
+                    .forEach(holder -> reached.put(holder, kind));
         }
-        return marks;
+        ToLongFunction<Holder> count = holder -> counts.getOrDefault(holder, holder.initial());
+        Map<Holder, Long> backlogs = succession.backlogsBefore(count);
+        Map<String, Lineage.Suspects> suspects = new TreeMap<>();
+        reached.asMap().forEach((holder, kinds) -> {
+            Long backlog = backlogs.get(holder);
+            long until = backlog == null
+                    ? Lineage.Suspects.FOR_EVER
+                    : backlog + (holder.slots().size() > 1 ? count.applyAsLong(holder) : 0);
+            suspects.put(holder.slots().getFirst().name(), new Lineage.Suspects(Sets.immutableEnumSet(kinds), until));
+        });
+        return suspects;
     }
 
     /** Once such an item has left its place, nothing tells it from others wherever it can have gone. */
@@ -195,7 +194,14 @@ final class ItemHistories {
                 holders.add(match.before());
             }
         }
+        holders.removeIf(this::hasOnlyLaterItems);
         return holders;
+    }
+
+    private boolean hasOnlyLaterItems(Holder holder) {
+        long until = lineage.suspectsIn(holder.slots().getFirst().name()).until();
+        return holder.kind() == End.Kind.POP
+                && stocks.apply(holder).stream().limit(1).anyMatch(stock -> stock.front() >= until);
     }
 
     private Set<Holder> beyond(Map<String, Long> marks) {

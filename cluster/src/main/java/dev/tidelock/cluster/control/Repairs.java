@@ -115,12 +115,19 @@ final class Repairs {
         // A deploy does not wait for a server that has itself said that its disk is unfit.
         boolean urgent =
                 !users.isEmpty() && roster.hasHeardAll() && unusable.stream().anyMatch(roster::present);
-        return users.stream()
-                        .allMatch(user -> user.stage() == Deployment.Stage.INSTALLING && !isOn(user.other(), shard))
+        return users.stream().allMatch(user -> keepsNothingOn(user, shard))
                 && (urgent
                         || unusable.stream()
                                 .anyMatch(server -> roster.uselessFor(
                                         server, config.timing().replaceAfter())));
+    }
+
+    /** Whether only a layout that has never run is placed there. */
+    private static boolean keepsNothingOn(Deployment user, Shard shard) {
+        return switch (user.stage()) {
+            case INSTALLING, FREEZING, ABANDONING -> !isOn(user.going(), shard);
+            default -> false;
+        };
     }
 
     private static boolean isOn(@Nullable Layout layout, Shard shard) {

@@ -90,6 +90,7 @@ public final class Conversion {
         } else if (layout.lineage() == null) {
             layout = layout.withLineage(UnrecordedLineage.withoutDefinition(layout));
         }
+        layout = UnrecordedLineage.doubtingTokens(layout, Found.stocks(stocks));
         Definition relisted = outline == null ? null : outline.relisted();
         if (relisted != null) {
             List<String> ports = SavingPorts.of(relisted);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.upgrade;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
@@ -83,8 +84,13 @@ final class RecordedChange {
         var succession = new Succession(before.connector(), before.plan(), after.connector(), after.plan());
         Map<Holder, Holder> heirs = new LinkedHashMap<>();
         Map<Integer, List<Match>> rings = new TreeMap<>();
-        for (Match match : succession.matches()) {
-            if (match.circuit() != Succession.NO_CIRCUIT && match.before().kind() != End.Kind.CELL) {
+        List<Match> chosen = Succession.asInRelease02(
+                        before.connector(), before.plan(), after.connector(), after.plan())
+                .matches();
+        for (Match match : Iterables.concat(
+                Iterables.filter(succession.matches(), RecordedChange::isInRing),
+                Iterables.filter(chosen, match -> !isInRing(match)))) {
+            if (isInRing(match)) {
                 rings.computeIfAbsent(match.circuit(), _ -> new ArrayList<>()).add(match);
             } else if (!fits(match)) {
                 throw homeless(match.before().name());
@@ -150,6 +156,10 @@ final class RecordedChange {
             }
             return there == ifKept;
         }
+    }
+
+    private static boolean isInRing(Match match) {
+        return match.circuit() != Succession.NO_CIRCUIT && match.before().kind() != End.Kind.CELL;
     }
 
     private boolean fits(Match match) {

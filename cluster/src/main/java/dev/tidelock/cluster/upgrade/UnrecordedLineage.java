@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -7,10 +9,12 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.control.Inheritance.Found;
+import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Match;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,16 @@ final class UnrecordedLineage {
     }
 
     static Lineage withoutDefinition(Layout layout) {
-        return new Lineage(List.copyOf(layout.tokenBuffers()), Map.of(), Map.of(), Map.of(), List.of());
+        return Lineage.of(List.copyOf(layout.tokenBuffers()), Map.of(), List.of(), null);
+    }
+
+    /** An item may look just like a token. Only a put port that is gone can have left one, and such a port keeps its clients' marks. */
+    static Layout doubtingTokens(Layout layout, List<Stock> stocks) {
+        boolean lostWriter = stocks.stream()
+                .anyMatch(stock -> stock.kind() == End.Kind.PUT && !layout.hasPort(stock.name(), Operation.PUT));
+        return lostWriter
+                ? layout.withLineage(requireNonNull(layout.lineage()).alsoStranded(layout.tokenBuffers()))
+                : layout;
     }
 
     /**
@@ -88,6 +101,6 @@ final class UnrecordedLineage {
                         cells.getOrDefault(match.before().slots().getFirst().name(), 0L));
             }
         }
-        return new Lineage(List.copyOf(stranded), inherited, Map.of(), Map.of(), List.of());
+        return Lineage.of(List.copyOf(stranded), Map.of(EditKind.OTHER, inherited), List.of(), null);
     }
 }

@@ -123,6 +123,12 @@ public final class Bequest {
         return new Definition(connector, List.of(rules), Planner.plan("c", 1, connector, List.of(rules), SHARDS));
     }
 
+    /** On one shard, and with a buffer for dead letters. */
+    static Definition define(Connector connector) {
+        return new Definition(
+                connector, List.of(), Planner.plan("c", 1, connector, List.of(), SHARDS.subList(0, 1), null, true));
+    }
+
     /** The names of its buffers and cells. */
     static List<String> holders(Definition definition) {
         return definition.plan().parts().stream()
@@ -160,7 +166,7 @@ public final class Bequest {
                 0);
     }
 
-    private static List<End> ends(Part part) {
+    static List<End> ends(Part part) {
         return part.fragments().stream()
                 .flatMap(fragment -> fragment.ends().stream())
                 .toList();

@@ -87,7 +87,7 @@ class InheritanceTest {
         }
         assertRefused(Bequest.of(before, before.replace("value.body", "value"), FIRST), PARTWAY);
         String both = before.replace("value.to", "value.for").replace("value.body", "value");
-        assertRefused(Bequest.of(before, both, FIRST), "both change");
+        assertRefused(Bequest.of(before, both, FIRST), PARTWAY);
     }
 
     @Test
@@ -97,8 +97,8 @@ class InheritanceTest {
 
         for (String around :
                 List.of("main(a, b) { %s }", "main(in, out) { sync(in, a) %s xrouter(b, out, back) fifo1(back, a) }")) {
-            assertRefused(Bequest.of(around.formatted(behind), around.formatted(before), "a->x"), "both change");
-            assertRefused(Bequest.of(around.formatted(before), around.formatted(behind), "x->b"), "both change");
+            assertRefused(Bequest.of(around.formatted(behind), around.formatted(before), "a->x"), PARTWAY);
+            assertRefused(Bequest.of(around.formatted(before), around.formatted(behind), "x->b"), PARTWAY);
         }
     }
 
@@ -107,7 +107,7 @@ class InheritanceTest {
         String guarded =
                 "main(in, out) { sync(in, x) variable(x, y) sync(y, out) filter<\"value > 0\">(@, g) syncdrain(@, g) }";
 
-        assertRefused(Bequest.of(guarded.replace("@", "y"), guarded.replace("@", "x"), "x->y:$m"), "both change");
+        assertRefused(Bequest.of(guarded.replace("@", "y"), guarded.replace("@", "x"), "x->y:$m"), PARTWAY);
     }
 
     /** A check moves from y to x, and one at z, if there is such a node, goes. */
@@ -122,7 +122,7 @@ class InheritanceTest {
         String row = "main(" + ports + ") { " + wayIn + " fifo<9>(x, y) sync(y, out) %s }";
         String before = check.replace("@", "y") + (wayIn.contains("z") ? " " + check.replace("@", "z") : "");
 
-        assertRefused(Bequest.of(row.formatted(before), row.formatted(check.replace("@", "x")), "x->y"), "both change");
+        assertRefused(Bequest.of(row.formatted(before), row.formatted(check.replace("@", "x")), "x->y"), PARTWAY);
     }
 
     @Test
@@ -131,7 +131,7 @@ class InheritanceTest {
         String guard = "filter<\"value > 0\">(@, @g) syncdrain(@, @g) ";
         String before = row.formatted(guard.replace("@", "y") + guard.replace("@", "z"));
 
-        assertRefused(Bequest.of(before, row.formatted(guard.replace("@", "w")), "x->y"), "both change");
+        assertRefused(Bequest.of(before, row.formatted(guard.replace("@", "w")), "x->y"), PARTWAY);
     }
 
     @Test
@@ -139,7 +139,7 @@ class InheritanceTest {
         String row = "main(in, again, out) { sync(in, x) variable(x, y) sync(y, out) fifo<5>(y, v) syncdrain(v, again)"
                 + " sync(v, x) filter<\"value > 0\">(@, g) syncdrain(@, g) }";
 
-        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y:$m"), "both change");
+        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y:$m"), PARTWAY);
     }
 
     @Test
@@ -152,7 +152,7 @@ class InheritanceTest {
                 main(in, out) { sync(in, x) hold(x, y) sync(y, out) }""";
         String before = cell.formatted("a * 10", "$m");
 
-        assertRefused(Bequest.of(before, cell.formatted("a", "$m * 10"), "x->y:$m"), "both change");
+        assertRefused(Bequest.of(before, cell.formatted("a", "$m * 10"), "x->y:$m"), PARTWAY);
         for (String after : List.of(cell.formatted("a", "$m"), cell.formatted("a * 10", "$m + 1"))) {
             assertThat(Bequest.of(before, after, "x->y:$m").places()).hasSize(1);
         }
@@ -169,7 +169,7 @@ class InheritanceTest {
         Definition before = Bequest.define(row.formatted("sync(y, out)"));
         Definition after = Bequest.define(row.formatted(join));
 
-        assertRefused(new Bequest(before, atX("1"), after), "new join");
+        assertRefused(new Bequest(before, atX("1"), after), PARTWAY);
         assertThat(new Bequest(before, _ -> List.of(), after).inheritance.losses())
                 .isEmpty();
     }
@@ -187,7 +187,7 @@ class InheritanceTest {
         Definition before = Bequest.define(row.formatted(branch.formatted(fork, join)));
         Definition after = Bequest.define(row.formatted(branch.formatted(newFork, newJoin)));
 
-        assertRefused(new Bequest(before, atX("1"), after), "between a fork and its join");
+        assertRefused(new Bequest(before, atX("1"), after), PARTWAY);
         assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(""))).inheritance.losses())
                 .as("without the join")
                 .hasSize(branch.contains("fifofull") ? 0 : 1)
@@ -204,13 +204,16 @@ class InheritanceTest {
         Definition before = Bequest.define(row.formatted("sync", "sync", "sync", "sync"));
         Definition opposite = Bequest.define(row.formatted(filter, "sync", "sync", filter));
 
+        // Where the writers differ, the items of the second have passed no edit.
+        int partway = head.contains("other, out") ? 1 : 2;
+
         assertThat(new Bequest(before, both, opposite).inheritance.losses())
-                .hasSize(2)
-                .anyMatch(loss -> loss.contains("partners"));
+                .hasSize(partway)
+                .allMatch(loss -> loss.contains(PARTWAY));
         Bequest first = new Bequest(before, both, Bequest.define(row.formatted(filter, "sync", "sync", "sync")));
         assertThat(first.places()).hasSize(2);
         assertThat(first.then(both, opposite).inheritance.losses())
-                .hasSize(2)
+                .hasSize(partway)
                 .anyMatch(loss -> loss.contains("from before a change"));
         for (String alike :
                 List.of(row.formatted(filter, "sync", filter, "sync"), row.formatted("sync", filter, "sync", filter))) {
@@ -248,7 +251,7 @@ class InheritanceTest {
         for (String back : List.of("fifo<9>(r, x)", "sync(r, x)")) {
             Definition before = Bequest.define(row.formatted(back, join));
 
-            assertRefused(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, newJoin))), "join");
+            assertRefused(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, newJoin))), PARTWAY);
             assertThat(new Bequest(before, atX("1"), Bequest.define(row.formatted(back, ""))).inheritance.losses())
                     .as("without the join")
                     .hasSize(join.isEmpty() ? 0 : 1)
@@ -279,7 +282,7 @@ class InheritanceTest {
         Definition neither = Bequest.define(row.formatted("", ""));
         Definition after = Bequest.define(row.formatted(", b", beside));
 
-        assertRefused(new Bequest(before, atX("1"), after), "new expression beside");
+        assertRefused(new Bequest(before, atX("1"), after), PARTWAY);
         Bequest first = new Bequest(before, atX("1"), both);
         assertRefused(first.then(atX("1"), after), "from before a change");
         assertThat(first.then(atX("2"), after).places()).hasSize(1);
@@ -311,7 +314,7 @@ class InheritanceTest {
         Bequest first = new Bequest(before, atX("1"), both);
 
         assertRefused(first.then(atX("1"), moved), "from before a change");
-        assertRefused(new Bequest(before, atX("1"), moved), "new expression beside");
+        assertRefused(new Bequest(before, atX("1"), moved), PARTWAY);
         assertThat(new Bequest(both, atX("1"), moved).places()).hasSize(1);
     }
 
@@ -346,7 +349,7 @@ class InheritanceTest {
     void anApprovalDoesNotMoveAcrossHeldItems() {
         String row = "main(in, ok, out) { sync(in, x) fifo<9>(x, y) sync(y, out) syncdrain(@, ok) }";
 
-        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y"), "both change");
+        assertRefused(Bequest.of(row.replace("@", "y"), row.replace("@", "x"), "x->y"), PARTWAY);
     }
 
     @Test
@@ -420,7 +423,7 @@ class InheritanceTest {
                             .inheritance
                             .losses())
                     .isNotEmpty()
-                    .allMatch(loss -> loss.contains("the way from it") && loss.contains("--keep"));
+                    .allMatch(loss -> loss.contains("ahead") && loss.contains("--keep"));
             Bequest joined = edited.then(full, both);
             assertThat(joined.places()).isNotEmpty();
             Bequest left = joined.then(full, Bequest.define(text.formatted("board", 1, "sync(y, board)")));
@@ -444,7 +447,7 @@ class InheritanceTest {
         Definition before = Bequest.define(row.formatted("", "sync", mask, ""));
         Definition after = Bequest.define(row.formatted(", audit", mask, mask, "sync(y, audit)"));
 
-        assertRefused(new Bequest(before, atX("1"), after), "both change");
+        assertRefused(new Bequest(before, atX("1"), after), PARTWAY);
         Function<String, List<String>> taken =
                 name -> name.endsWith("$n") || name.endsWith("credit") ? List.of(name) : List.of();
         assertThat(new Bequest(before, taken, after).places()).hasSize(1);
@@ -467,7 +470,7 @@ class InheritanceTest {
         Function<String, List<String>> full = name -> name.endsWith(cell) ? List.of("7") : List.of();
         Definition before = Bequest.define(text.formatted(in, out));
 
-        assertRefused(new Bequest(before, full, Bequest.define(text.formatted(in2, out2))), "both change");
+        assertRefused(new Bequest(before, full, Bequest.define(text.formatted(in2, out2))), PARTWAY);
         for (String oneSide : List.of(text.formatted(in2, out), text.formatted(in, out2))) {
             assertThat(new Bequest(before, full, Bequest.define(oneSide)).places())
                     .hasSize(1);
@@ -504,7 +507,7 @@ class InheritanceTest {
                 Bequest.define(text.formatted(1, 1)), holding.apply("7"), Bequest.define(text.formatted(2, 1)));
         Definition last = Bequest.define(text.formatted(2, 3));
 
-        assertRefused(first.then(holding.apply("7"), last), "from before a change of the way to it");
+        assertRefused(first.then(holding.apply("7"), last), "from before a change");
         assertThat(first.then(holding.apply("8"), last).places()).hasSize(2);
     }
 
@@ -543,8 +546,8 @@ class InheritanceTest {
         String before = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(in, b) }";
         String behind = "main(in, a, b) { fifo1(in, m) sync(m, a) sync(m, b) }";
 
-        assertRefused(Bequest.of(before, behind, "in->m"), "would gain a reader");
-        assertRefused(Bequest.of(behind, before, "in->m"), "would lose a reader");
+        assertRefused(Bequest.of(before, behind, "in->m"), PARTWAY);
+        assertRefused(Bequest.of(behind, before, "in->m"), PARTWAY);
     }
 
     @Test
@@ -553,8 +556,24 @@ class InheritanceTest {
         Bequest first = new Bequest(
                 Bequest.define(row.formatted(", b", "sync(in, b)")), atX("1"), Bequest.define(row.formatted("", "")));
 
-        assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", b", "sync(y, b)"))), "the same items");
+        assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", b", "sync(y, b)"))), "from before a change");
         assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)"))), "from before a change");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTransformerMayBeEditedAfterASubscriberHasComeOrGone(boolean comes) {
+        String one =
+                "main(in, a) { sync(in, x) fifo1(x, y) filter<\"value > 1\">(y, z) transformer<\"value * 2\">(z, a) }";
+        String two = one.replace("a) {", "a, b) { fifo1(in, b)");
+        String second = comes ? two : one;
+        Bequest first = new Bequest(Bequest.define(comes ? one : two), atX("1"), Bequest.define(second));
+
+        assertThat(first.then(atX("1"), Bequest.define(second.replace("* 2", "* 3")))
+                        .places())
+                .hasSize(1);
+        // What this filter drops now may be meant for the subscriber that the item has missed.
+        assertRefused(first.then(atX("1"), Bequest.define(second.replace("> 1", "> 5"))), "from before a change");
     }
 
     @Test

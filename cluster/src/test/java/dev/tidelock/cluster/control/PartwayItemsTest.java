@@ -7,10 +7,13 @@ import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +82,78 @@ class PartwayItemsTest {
                 .contains("pass them");
     }
 
+    /** The number at each {@code @} goes from 1 to 2, back, and to 3, while every buffer holds an item. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sync(in, x) fifo<9>(x, y) xrouter(y, out, r) delay<"@s", 9>(r, x)
+            sync(in, x) jobs<"", "@s", 3, 9>(x, w, r, out, f) delay<"1s", 9>(f, x)
+            sync(in, x) jobs<"", "1s", 3, 9>(x, w, r, out, f) delay<"@s", 9>(f, x)
+            sync(in, x) jobs<"", "@s", @, 9>(x, w, r, out, f) fifo1(w, r) delay<"@s", 9>(f, x)
+            fifo<9>(in, p[1]) fifo<8>(in, p[2]) join<"value", "@s", 9>(p[1..2], out, late)
+            fifo<9>(in, p[1]) fifo<8>(in, p[2]) join<"value", "1s", 9>(p[1..2], j, late) transformer<"@">(j, out)
+            fifo<9>(in, a) fifo<8>(in, b) binop<"a + b">(a, b, j) filter<"value > @">(j, out)
+            """)
+    void oneEditedTimeOrExpressionIsAccepted(String body) {
+        IntFunction<Definition> with =
+                number -> Bequest.define("main(in, out) { " + body.replace("@", "" + number) + " }");
+        Bequest first = new Bequest(with.apply(1), PartwayItemsTest::oneEach, with.apply(2));
+        Bequest second = first.then(PartwayItemsTest::oneEach, with.apply(1));
+
+        assertThat(List.of(first, second, second.then(PartwayItemsTest::oneEach, with.apply(3))))
+                .allSatisfy(change -> assertThat(change.inheritance.losses()).isEmpty());
+    }
+
+    @Test
+    void soIsOneOnTheLastHopToAJoin() {
+        String text =
+                "main(in, out) { fifo<9>(in, a) fifo<8>(in, b) transformer<\"%d\">(b, c) binop<\"a + b\">(a, c, out) }";
+
+        assertThat(Bequest.of(text.formatted(1), text.formatted(2), "in->a", "in->b")
+                        .places())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (in, out) { sync(in, x) sync(y, out) | (in, out) { filter<"true">(in, x) sync(y, m) sync(m, k) sync(k, m) sync(m, out)
+            (in, a, b) { sync(in, x) sync(y, a) fifo1(y, m) sync(m, b) syncdrain(y, t) fifofull<0>(u, t) syncfifo1(t, u) | (in, a, b) { sync(in, x) sync(y, a) fifo1(y, m) sync(m, b) syncdrain(y, t) fifofull<0>(u, t) syncfifo1(t, u) fifo1(in, m)
+            (in, ok, a) { sync(in, x) sync(y, a) syncdrain(y, t) sync(ok, t) | (in, ok, a, b) { sync(in, x) sync(y, a) syncdrain(y, t) filter<"false">(ok, t) fifo1(in, b)
+            """)
+    void whatTheOracleFoundIsRefused(String before, String after) {
+        String main = "main%s fifo<9>(x, y) }";
+
+        assertThat(Bequest.of(main.formatted(before), main.formatted(after), "x->y")
+                        .inheritance
+                        .losses())
+                .hasSize(1);
+    }
+
+    @Test
+    void creditsThatWereUsedUpInAnotherWayStartAfresh() {
+        String window = "main(in, out) { fifo1(in, x) fifo1(x, y) sync(y, out) fifofull<0>(y, c) %s(x, c) }";
+
+        assertThat(Bequest.of(window.formatted("asyncdrain"), window.formatted("syncdrain"))
+                        .inheritance
+                        .restarts())
+                .containsExactly("buffer y->c starts afresh, with 1 item");
+    }
+
+    /** One item was held in the first buffer, so it has the number -1 there, and 0 in the second. */
+    @ParameterizedTest
+    @CsvSource({"x->y, -1", "z->w, 0"})
+    void onlyTheLettersOfItemsFromBeforeAnEditStayAfterAMend(String buffer, long old) {
+        String row =
+                "main(in, out) { %s(in, x) fifo<9>(x, y) filter<\"true\">(y, z) fifo<9>(z, w) filter<\"value.%s\">(w, out) }";
+        Lineage lineage = Bequest.of(row.formatted(SCALE, "bad"), row.formatted("sync", "bad"), "x->y")
+                .then(PartwayItemsTest::letters, Bequest.define(row.formatted("sync", "good")))
+                .inheritance
+                .lineage();
+
+        assertThat(lineage.wayBack(buffer, 1, old, 2)).isEmpty();
+        assertThat(lineage.wayBack(buffer, 1, null, 2)).isEmpty();
+        assertThat(lineage.wayBack(buffer, 1, old + 1, 2)).contains(new Lineage.WayBack(buffer, Set.of()));
+    }
+
     @Test
     void aRefusalKeepsWhatIsKnownOfTheLetters() {
         Definition running = Bequest.define(ROW.formatted("sync", "sync", "bad"));
@@ -87,8 +162,8 @@ class PartwayItemsTest {
         Layout refused =
                 first.then(PartwayItemsTest::letters, running).inheritance.refused(Layouts.of(1, "", running));
 
-        assertThat(Objects.requireNonNull(refused.lineage()).withLettersPastEdits())
-                .contains("x->y");
+        assertThat(Objects.requireNonNull(refused.lineage()).suspectsIn("x->y").past())
+                .contains(EditKind.OTHER);
     }
 
     @Test
@@ -124,16 +199,17 @@ class PartwayItemsTest {
         assertThat(withLetters(broken, ROW.formatted(SCALE, "sync", "good"))
                         .inheritance
                         .lineage()
-                        .heirOf("x->y", 1, 2))
-                .isEqualTo("x->y");
-        assertThat(withLetters(broken, moved).inheritance.lineage().heirOf("x->y", 1, 2))
-                .isNull();
+                        .wayBack("x->y", 1, null, 2))
+                .map(Lineage.WayBack::end)
+                .contains("x->y");
+        assertThat(withLetters(broken, moved).inheritance.lineage().wayBack("x->y", 1, null, 2))
+                .isEmpty();
         assertThat(withLetters(broken, ROW.formatted("sync", "sync", "bad"))
                         .then(PartwayItemsTest::letters, Bequest.define(moved))
                         .inheritance
                         .lineage()
-                        .heirOf("x->y", 1, 3))
-                .isNull();
+                        .wayBack("x->y", 1, null, 3))
+                .isEmpty();
     }
 
     @Test
@@ -143,10 +219,12 @@ class PartwayItemsTest {
         assertThat(withLetters(text.formatted("a"), text.formatted("b"))
                         .inheritance
                         .lineage()
-                        .heirOf("in->y", 1, 2))
-                .isNull();
-        assertThat(Lineage.NONE.heirOf("in->y", 1, 2)).isNull();
-        assertThat(Lineage.NONE.heirOf("in->y", 2, 2)).isEqualTo("in->y");
+                        .wayBack("in->y", 1, null, 2))
+                .isEmpty();
+        assertThat(Lineage.NONE.wayBack("in->y", 1, null, 2)).isEmpty();
+        assertThat(Lineage.NONE.wayBack("in->y", 2, null, 2))
+                .map(Lineage.WayBack::end)
+                .contains("in->y");
     }
 
     @Test
@@ -204,6 +282,10 @@ class PartwayItemsTest {
 
     private static Bequest withLetters(String before, String after) {
         return new Bequest(Bequest.define(before), PartwayItemsTest::letters, Bequest.define(after));
+    }
+
+    private static List<String> oneEach(String end) {
+        return end.contains(":") ? List.of() : List.of(end);
     }
 
     private static List<String> letters(String buffer) {

@@ -2,13 +2,17 @@ package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.reference.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,33 +55,31 @@ class RandomRewiringTest {
     private static int rewire(int seed) {
         Random random = new Random(seed);
         Pipelines now = Pipelines.random(random);
-        Career career = new Career(now.text(), random);
+        Career career = new Career(Bequest.define(now.text()), random);
+        StringBuilder story = new StringBuilder(now.text());
         List<Era> eras = new ArrayList<>();
-        int put = career.run().feed(ITEMS.subList(0, random.nextInt(5)), now.readers());
+        int put = feed(career.run(), ITEMS.subList(0, random.nextInt(5)), now.readers());
         int carried = 0;
         for (int round = 0; round < CHANGES; round++) {
             Set<String> readers = new HashSet<>(now.readers());
             readers.removeIf(_ -> random.nextInt(5) > 0);
             int more = round == 0 ? 1 + random.nextInt(5) : random.nextInt(2);
-            put += career.run().feed(ITEMS.subList(put, Math.min(put + more, ITEMS.size())), readers);
+            put += feed(career.run(), ITEMS.subList(put, Math.min(put + more, ITEMS.size())), readers);
             Pipelines next = now.edited(random);
             Definition before = career.running();
-            Bequest change = career.change(next.text());
-            if (change != null) {
+            if (career.change(Bequest.define(next.text()))) {
+                story.append("\n").append(next.text()).append("\n").append(career);
                 eras.add(new Era(alone(before, now), now.readers(), put));
                 now = next;
-                carried +=
-                        change.contents.values().stream().flatMap(List::stream).anyMatch(item -> item.startsWith("["))
-                                ? 1
-                                : 0;
+                carried += career.held().findAny().isPresent() ? 1 : 0;
             }
         }
-        career.run().feed(ITEMS.subList(put, ITEMS.size()), now.readers());
+        feed(career.run(), ITEMS.subList(put, ITEMS.size()), now.readers());
         eras.add(new Era(alone(career.running(), now), now.readers(), ITEMS.size()));
 
-        String context = "seed " + seed + ":\n" + career;
+        String context = "seed " + seed + ":\n" + story;
         Set<String> readers = now.readers();
-        Map<String, List<String>> got = Maps.toMap(readers, career::taken);
+        Map<String, List<String>> got = byReader(readers, career.taken());
         got.values()
                 .forEach(items -> assertThat(
                                 items.stream().map(RandomRewiringTest::id).toList())
@@ -98,6 +100,14 @@ class RandomRewiringTest {
                     .anyMatch(index -> {
                         Set<String> lasting = new HashSet<>(readers);
                         since.subList(index, since.size()).forEach(era -> lasting.retainAll(era.readers()));
+                        // It may have been past the fork of a reader that an earlier change added.
+                        lasting.removeIf(reader -> only(id, got.getOrDefault(reader, List.of()))
+                                        .isEmpty()
+                                && IntStream.range(1, index)
+                                        .anyMatch(era -> since.get(era)
+                                                        .readers()
+                                                        .contains(reader)
+                                                && !since.get(era - 1).readers().contains(reader)));
                         return fate(id, lasting, got)
                                 .equals(fate(id, lasting, since.get(index).alone()));
                     });
@@ -110,20 +120,19 @@ class RandomRewiringTest {
         Random random = new Random(seed);
         String ring = RINGS.get(seed % RINGS.size());
         List<String> now = edited(edited(List.of(PLACES.get(seed % 4 < 2 ? 1 : 3)), random), random);
-        Career career = new Career(text(ring, now), random);
+        Career career = new Career(Bequest.define(text(ring, now)), random);
         int reseeded = 0;
         for (int round = 0; round < CHANGES; round++) {
-            career.run().feed(ITEMS.subList(0, random.nextInt(4)), random.nextBoolean() ? Set.of("out") : Set.of());
+            feed(career.run(), ITEMS.subList(0, random.nextInt(4)), random.nextBoolean() ? Set.of("out") : Set.of());
             List<String> next = edited(now, random);
-            Bequest change = career.change(text(ring, next));
-            if (change != null) {
+            if (career.change(Bequest.define(text(ring, next)))) {
                 reseeded += tokens(next) == tokens(now) ? 0 : 1;
                 now = next;
             }
         }
-        career.run().feed(List.of(), Set.of("out"));
+        feed(career.run(), List.of(), Set.of("out"));
 
-        assertThat(career.run().feed(ITEMS, Set.of()))
+        assertThat(feed(career.run(), ITEMS, Set.of()))
                 .as("seed " + seed + ":\n" + career)
                 .isEqualTo(tokens(now));
         return reseeded;
@@ -153,9 +162,25 @@ class RandomRewiringTest {
     }
 
     private static Map<String, List<String>> alone(Definition definition, Pipelines pipelines) {
-        Reenactment run = new Reenactment(definition, new Random(0));
-        assertThat(run.feed(ITEMS, pipelines.readers())).isEqualTo(ITEMS.size());
-        return run.taken;
+        Reenactment run = new Reenactment(definition.connector(), new Random(0));
+        assertThat(feed(run, ITEMS, pipelines.readers())).isEqualTo(ITEMS.size());
+        return byReader(pipelines.readers(), run.taken);
+    }
+
+    /** Puts to {@code in} and takes at the readers until nothing can fire. Returns how many items went in. */
+    private static int feed(Reenactment run, List<Value> items, Set<String> readers) {
+        Queue<Request> puts = new ArrayDeque<>(Lists.transform(items, item -> Request.put("in", "writer", item)));
+        assertThat(run.run(puts, readers, Integer.MAX_VALUE)).isTrue();
+        return items.size() - puts.size();
+    }
+
+    private static Map<String, List<String>> byReader(Set<String> readers, List<Reenactment.Exit> taken) {
+        return Maps.toMap(
+                readers,
+                reader -> taken.stream()
+                        .filter(exit -> exit.place().equals(reader))
+                        .map(exit -> exit.value().toString())
+                        .toList());
     }
 
     private static Map<String, List<String>> fate(int id, Set<String> readers, Map<String, List<String>> taken) {

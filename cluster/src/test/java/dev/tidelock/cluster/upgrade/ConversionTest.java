@@ -55,6 +55,22 @@ public class ConversionTest {
     }
 
     @Test
+    void tokensCountAsItemsIfAPutPortIsGone() {
+        var token = new Stock(End.Kind.POP, "s->t", 1, 1, 0);
+        Layout layout = converted(
+                Bequest.define("main(in) { fifofull<0>(s, t) syncdrain(in, t) }"), List.of(new Found(0, token)), "0");
+
+        for (String port : List.of("in", "gone")) {
+            List<Stock> stocks = List.of(token, new Stock(End.Kind.PUT, port, 0, 1, 0));
+
+            assertThat(requireNonNull(UnrecordedLineage.doubtingTokens(layout, stocks)
+                                    .lineage())
+                            .stranded())
+                    .isEqualTo(port.equals("gone") ? List.of("s->t") : List.of());
+        }
+    }
+
+    @Test
     void aChangeThatAnEarlierReleaseRecordedIsFinishedByItsRules() {
         String queue = "main(in, out) { fifo<9>(in, x) sync(x, out) }";
         String row = "main(in, out) { transformer<\"value.a\">(in, x) fifo<9>(x, y) transformer<\"value.b\">(y, out) }";
@@ -93,6 +109,18 @@ public class ConversionTest {
                 .extracting(Part::savingPorts)
                 .containsOnly(List.of("out"));
         assertThat(SavingPorts.addedTo(listed)).isNull();
+    }
+
+    /** Today's matching would swap the two lanes. */
+    @Test
+    void itemsGoWhereTheEarlierReleaseMeantThemTo() throws Exception {
+        String lanes =
+                "main(in, out) { fifo<2>(in, a) transformer<\"-value\">(a, b) %s(b, c) %s(c, x) fifo1(x, out) sync(c, y) fifo1(y, out) }";
+        Definition before = Bequest.define(lanes.formatted("fifo<2>", "filter<\"value > 2\">"));
+        Definition after = Bequest.define(lanes.formatted("filter<\"value < 2\">", "sync"));
+
+        assertThat(finish(before, "x->out", after, change -> change.successors(Set.of(), List.of())))
+                .containsOnly(entry("x->out", "x->out"));
     }
 
     @Test

@@ -46,8 +46,27 @@ final class CellRules {
         replacing = rulesOf(moves.all.stream().filter(move -> register && move.fillsOneOf(own)));
     }
 
+    boolean fillsLike(CellRules other) {
+        return isSame(other) || storing() == other.storing();
+    }
+
+    boolean readsLike(CellRules other) {
+        return isSame(other)
+                || (register == other.register
+                        && releasing() == other.releasing()
+                        && Stream.concat(moves.all.stream(), other.moves.all.stream())
+                                .filter(move -> !move.toCell())
+                                .map(Move::target)
+                                .distinct()
+                                .allMatch(output -> giving(output).equals(other.giving(output))));
+    }
+
+    private boolean isSame(CellRules other) {
+        return cell.equals(other.cell) && channel.equals(other.channel);
+    }
+
     /** For the way into the cell. */
-    long storing() {
+    private long storing() {
         return sum(moves.all.stream()
                 .filter(move -> move.fillsOneOf(upstream) && !(move.term() instanceof Term.Empty))
                 .map(move -> Hashes.of(label(move), guards(move, this::judgesNewcomer))));
@@ -74,7 +93,7 @@ final class CellRules {
     }
 
     /** For the conditions on which the item is let go, whether or not an output gets it. */
-    long releasing() {
+    private long releasing() {
         return sum(emptying().map(move -> guardsOnHeld(move, downstream)));
     }
 

@@ -1,14 +1,11 @@
 package dev.tidelock.compiler.compare;
 
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
-import dev.tidelock.compiler.compare.FlowGraph.Edge;
-import dev.tidelock.compiler.compare.Hops.Entrance;
-import dev.tidelock.compiler.compare.Succession.Position;
 import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +32,13 @@ final class EditZone {
     /** The stations whose own rules or times are part of the edit. */
     private final Set<Integer> rewritten = new HashSet<>();
 
-    private final BitSet behind = new BitSet();
-    private final BitSet anyBehind = new BitSet();
-    private final BitSet ahead = new BitSet();
-    private final BitSet anyAhead = new BitSet();
+    private final Map<EditKind, BitSet> behind = new EnumMap<>(EditKind.class);
+    private final Map<EditKind, BitSet> ahead = new EnumMap<>(EditKind.class);
+    private final Map<EditKind, BitSet> beforePartners = new EnumMap<>(EditKind.class);
     private final BitSet readersOfEdit = new BitSet();
-    private final BitSet aheadOfPartners = new BitSet();
+
+    /** Of all the edit but the readers that come and go. */
+    private final Spread core;
 
     EditZone(Holders old, Holders next, Pairing pairing) {
         this.old = old;
@@ -53,20 +51,41 @@ final class EditZone {
         pairStations();
         findRetimed();
         findReadersOfEdit();
-        Hops before = new Hops(old, oldStations, new BitSet());
-        Hops after = new Hops(next, newStations, new BitSet());
-        locate(before, new Hops(next, newStations, onlyForNewReaders()), behind, ahead);
-        locate(before, after, anyBehind, anyAhead);
-        findMeetings(before, before.editedEntrances(after));
+        BitSet lost = onlyForOwnReaders(old, oldStations, new HashSet<>(newStations.values()));
+        BitSet gained = onlyForOwnReaders(next, newStations, known);
+        core = new Spread(
+                new Hops(old, oldStations, lost, graph::label),
+                new Hops(next, newStations, gained, next.graph::label),
+                rewritten);
+        note(core, EditKind.OTHER, EditKind.FORM);
+        if (core.ahead.isEmpty() && core.beforePartners.isEmpty() && lost.isEmpty() && gained.isEmpty()) {
+            return;
+        }
+        Hops before = new Hops(old, oldStations, lost, old::routingLabel);
+        Hops after = new Hops(next, newStations, gained, next::routingLabel);
+        note(new Spread(before, after, rewritten), EditKind.OTHER, EditKind.OTHER);
+        if (!gained.isEmpty()) {
+            note(
+                    new Spread(before, new Hops(next, newStations, new BitSet(), next::routingLabel), Set.of()),
+                    canStopOthers(next, newStations, gained) ? EditKind.NEW_CHECK : EditKind.NEW_READER,
+                    EditKind.NEW_READER);
+        }
+        if (!lost.isEmpty()) {
+            note(
+                    new Spread(new Hops(old, oldStations, new BitSet(), old::routingLabel), after, Set.of()),
+                    EditKind.LOST_READER,
+                    canStopOthers(old, oldStations, lost) ? EditKind.OTHER : EditKind.LOST_READER);
+        }
     }
 
-    private void locate(Hops before, Hops after, BitSet past, BitSet coming) {
-        List<Integer> exits = before.editedExits(after);
-        BitSet leadingToEdit = graph.reach(concat(exits, neighbours(rewritten, Direction.UP)), Direction.UP);
-        coming.or(leadingToEdit);
-        rewritten.forEach(leadingToEdit::set);
-        past.or(passed(before, after, exits));
-        past.or(copies(before, leadingToEdit));
+    private void note(Spread spread, EditKind ifBehind, EditKind ifAhead) {
+        add(behind, ifBehind, spread.behind);
+        add(ahead, ifAhead, spread.ahead);
+        add(beforePartners, ifAhead, spread.beforePartners);
+    }
+
+    private static void add(Map<EditKind, BitSet> side, EditKind kind, BitSet vertices) {
+        side.computeIfAbsent(kind, _ -> new BitSet()).or(vertices);
     }
 
     /** Whether later items of the holder's writers can reach one of its readers without passing it. */
@@ -88,16 +107,28 @@ final class EditZone {
                 .toList();
         BitSet downstream = next.graph.reach(List.of(heir.vertex()), Direction.DOWN);
         // What must be combined with its items cannot pass them.
-        BitSet round = next.graph.reach(
-                writers,
-                Direction.DOWN,
-                vertex -> vertex != heir.vertex() && !(downstream.get(vertex) && next.combiners.get(vertex)));
+        BitSet barred = (BitSet) downstream.clone();
+        barred.and(next.combiners);
+        barred.set(heir.vertex());
+        BitSet merged = mergedWith(writers, barred, downstream, heir);
+        // Tokens keep lanes in turn only if each lane meets them before the lanes merge.
+        if (meetsTokens && barred.stream().filter(next.combiners::get).anyMatch(vertex -> !merged.get(vertex))) {
+            BitSet inTurn = next.graph.reach(
+                    next.combiners.stream().boxed().toList(),
+                    Direction.UP,
+                    vertex -> next.graph.label(vertex) == FlowGraph.PLAIN && !downstream.get(vertex));
+            inTurn.andNot(next.graph.reach(List.of(heir.vertex()), Direction.UP));
+            barred.or(inTurn);
+            return mergedWith(writers, barred, downstream, heir).intersects(readersOfEdit);
+        }
+        return merged.intersects(readersOfEdit);
+    }
+
+    /** Where the heir's items can be among those that the writers send round the barred vertices. */
+    private BitSet mergedWith(List<Integer> writers, BitSet barred, BitSet downstream, Profile heir) {
+        BitSet round = next.graph.reach(writers, Direction.DOWN, vertex -> !barred.get(vertex));
         round.and(downstream);
-        BitSet merged =
-                next.graph.reach(round.stream().boxed().toList(), Direction.DOWN, vertex -> vertex != heir.vertex());
-        downstream.andNot(merged);
-        // Tokens keep lanes in turn only if they are met before the lanes merge.
-        return merged.intersects(readersOfEdit) && !(meetsTokens && downstream.intersects(next.combiners));
+        return next.graph.reach(round.stream().boxed().toList(), Direction.DOWN, vertex -> vertex != heir.vertex());
     }
 
     /** The take ports of the new connector to which the ways are not as they were. */
@@ -112,32 +143,69 @@ final class EditZone {
 
     Position of(Profile profile, Profile heir) {
         int vertex = profile.vertex();
-        if (!oldStations.getOrDefault(vertex, 0L).equals(newStations.get(heir.vertex()))) {
+        if (!oldStations.getOrDefault(vertex, 0L).equals(newStations.get(heir.vertex()))
+                || (profile.keyed() != null && rewritten.contains(vertex))) {
             return Position.WITHIN;
         }
+        Set<EditKind> passed = kinds(behind, vertex);
+        Set<EditKind> coming = kinds(ahead, vertex);
         // A cell lies inside its channel, between the rules that fill it and those that read it.
-        boolean own = rewritten.contains(vertex);
+        if (!profile.isFilledLike(heir)) {
+            passed.add(EditKind.OTHER);
+        }
         // Later items of a writer that goes round it now could overtake its own.
-        boolean bypassed = profile.puts().without(heir.puts()).findAny().isPresent();
-        return new Position(
-                behind.get(vertex) || (own && !profile.treatment().sameWayIn(heir.treatment())),
-                ahead.get(vertex) || bypassed || (own && !profile.treatment().sameWayOut(heir.treatment())),
-                aheadOfPartners.get(vertex),
-                anyBehind.get(vertex),
-                anyAhead.get(vertex));
+        if (!profile.isReadLike(heir)
+                || profile.puts().without(heir.puts()).findAny().isPresent()) {
+            coming.add(EditKind.OTHER);
+        }
+        return new Position(passed, coming, kinds(beforePartners, vertex));
     }
 
-    private BitSet onlyForNewReaders() {
-        Set<Integer> added = next.readers.values().stream()
-                .filter(port -> !known.contains(newStations.get(port)))
+    boolean isLeftOtherwise(Profile profile) {
+        return core.isLeftOtherwise(profile.vertex());
+    }
+
+    /** Whether it is a total that means the same as before at each port that stays. Other ports may come and go. */
+    boolean keepsTotal(Profile profile, Profile heir) {
+        return profile.total()
+                && heir.total()
+                && profile.isReadLike(heir)
+                && graph.edges(profile.vertex(), Direction.DOWN).stream()
+                        .noneMatch(output -> profile.givesTo(output.role()) && core.isAhead(profile.vertex(), output));
+    }
+
+    private static Set<EditKind> kinds(Map<EditKind, BitSet> side, int vertex) {
+        Set<EditKind> kinds = EnumSet.noneOf(EditKind.class);
+        side.forEach((kind, vertices) -> {
+            if (vertices.get(vertex)) {
+                kinds.add(kind);
+            }
+        });
+        return kinds;
+    }
+
+    /** The branches that lead only to take ports which the other connector, with those stations, lacks. */
+    private static BitSet onlyForOwnReaders(Holders holders, Map<Integer, Long> stations, Set<Long> shared) {
+        Set<Integer> own = holders.readers.values().stream()
+                .filter(port -> !shared.contains(stations.get(port)))
                 .collect(Collectors.toSet());
-        BitSet branches = next.graph.reach(added, Direction.UP);
-        List<Integer> others = IntStream.range(0, next.graph.size())
-                .filter(vertex -> !branches.get(vertex) || known.contains(newStations.get(vertex)))
+        BitSet branches = holders.graph.reach(own, Direction.UP);
+        List<Integer> others = IntStream.range(0, holders.graph.size())
+                .filter(vertex -> !branches.get(vertex) || shared.contains(stations.get(vertex)))
                 .boxed()
                 .toList();
-        branches.andNot(next.graph.reach(others, Direction.UP));
+        branches.andNot(holders.graph.reach(others, Direction.UP));
         return branches;
+    }
+
+    /** Whether an expression on those branches can fail in a step that serves the rest of the connector too. */
+    private static boolean canStopOthers(Holders holders, Map<Integer, Long> stations, BitSet branches) {
+        List<Integer> checks =
+                branches.stream().filter(holders.fallible::get).boxed().toList();
+        BitSet inStep = holders.graph.reach(
+                checks, Direction.UP, vertex -> !branches.get(vertex) || !stations.containsKey(vertex));
+        inStep.andNot(branches);
+        return !inStep.isEmpty();
     }
 
     private void pairStations() {
@@ -159,102 +227,44 @@ final class EditZone {
 
     /** New times lie at their buffer's exit, since they are meant for its items too, unless they may be another buffer's. */
     private void findRetimed() {
-        List<Profile> all = concat(old.profiles, next.profiles);
+        List<Profile> all =
+                Stream.concat(old.profiles.stream(), next.profiles.stream()).toList();
         Map<String, Long> sorts = all.stream().collect(Collectors.groupingBy(Profile::sort, Collectors.counting()));
         Map<Long, Long> ways = all.stream().collect(Collectors.groupingBy(EditZone::service, Collectors.counting()));
-        List<Integer> retimed = new ArrayList<>();
+        Map<Boolean, Long> waits = old.profiles.stream()
+                .filter(profile -> profile.keyed() != null)
+                .collect(Collectors.partitioningBy(Profile::countsTries, Collectors.counting()));
+        Map<EditKind, List<Integer>> retimed = new EnumMap<>(EditKind.class);
         for (Profile profile : old.profiles) {
             Profile heir = pairing.partner(profile);
-            if (heir == null || keepsTimes(profile)) {
+            if (heir == null || heir.times().equals(profile.times())) {
                 continue;
             }
             boolean named = !profile.mainName().isEmpty() && profile.mainName().equals(heir.mainName());
             boolean alone = sorts.getOrDefault(profile.sort(), 0L) == 2
                     || (service(profile) == service(heir) && ways.getOrDefault(service(heir), 0L) == 2);
-            retimed.add(profile.vertex());
             if (!named && !alone) {
-                behind.set(profile.vertex());
                 rewritten.add(profile.vertex());
             }
+            if (heir.limit() != profile.limit()) {
+                // With no second wait, none can have been lengthened in its place.
+                EditKind shorter =
+                        waits.getOrDefault(profile.countsTries(), 0L) > 1 ? EditKind.SHORTER_WAIT : EditKind.FORM;
+                retimed.computeIfAbsent(
+                                heir.limit() > profile.limit() ? EditKind.LONGER_WAIT : shorter, _ -> new ArrayList<>())
+                        .add(profile.vertex());
+            }
         }
-        ahead.or(graph.reach(retimed, Direction.UP));
-        behind.or(graph.reach(neighbours(retimed, Direction.DOWN), Direction.DOWN));
+        retimed.forEach((kind, buffers) -> {
+            if (kind == EditKind.LONGER_WAIT) {
+                add(behind, kind, graph.beyond(buffers, Direction.DOWN));
+            } else {
+                add(ahead, kind, graph.reach(buffers, Direction.UP));
+            }
+        });
     }
 
     private static long service(Profile profile) {
         return Hashes.of(Hashes.of(profile.sort()), Hashes.of(profile.puts().digest, profile.takes().digest));
-    }
-
-    private boolean keepsTimes(Profile profile) {
-        Profile partner = pairing.partner(profile);
-        return partner != null && partner.times().equals(profile.times());
-    }
-
-    /** Where an item can be that has made an edited hop. A new writer's hop is not one that it can have made. */
-    private BitSet passed(Hops before, Hops after, List<Integer> exits) {
-        Set<Long> entered = new HashSet<>(before.enteredOtherwise(after));
-        entered.addAll(after.enteredOtherwise(before));
-        BitSet beyondExits = graph.reach(neighbours(exits, Direction.DOWN), Direction.DOWN);
-        List<Integer> starts = beyondExits.stream()
-                .filter(vertex -> entered.contains(oldStations.get(vertex)))
-                .boxed()
-                .toList();
-        return graph.reach(concat(starts, neighbours(rewritten, Direction.DOWN)), Direction.DOWN);
-    }
-
-    /** Where an item can be while a copy of it has gone through the edit by another branch. */
-    private BitSet copies(Hops before, BitSet leadingToEdit) {
-        List<Integer> starts = new ArrayList<>();
-        before.forks().forEach(fork -> {
-            List<Integer> branches = neighbours(List.of(fork), Direction.DOWN);
-            starts.addAll(besideAnother(branches, leadingToEdit::get));
-        });
-        return graph.reach(starts, Direction.DOWN);
-    }
-
-    /** An item has the edit ahead of it too if it will meet one that comes through another part of the edit. */
-    private void findMeetings(Hops before, List<Entrance> edited) {
-        Map<Integer, Set<Integer>> editedInputs = new HashMap<>();
-        edited.forEach(entrance -> editedInputs
-                .computeIfAbsent(entrance.station(), _ -> new HashSet<>())
-                .add(entrance.node()));
-        int[] origins = new Ways(graph).sole(Direction.UP, vertex -> {
-            int count = editedInputs.getOrDefault(vertex, Set.of()).size();
-            return count > 1 ? Ways.SEVERAL : count == 1 || rewritten.contains(vertex) ? vertex : Ways.NONE;
-        });
-        List<Integer> mixing = new ArrayList<>();
-        List<Integer> waiting = new ArrayList<>();
-        before.meetings().forEach(meeting -> {
-            List<Integer> inputs = neighbours(List.of(meeting), Direction.UP);
-            Set<Integer> direct = editedInputs.getOrDefault(meeting, Set.of());
-            Predicate<Integer> reached = input -> origins[input] != Ways.NONE || direct.contains(input);
-            long count = inputs.stream().filter(reached).count();
-            if (count > 1 && origins[meeting] == Ways.SEVERAL) {
-                mixing.add(meeting);
-            }
-            aheadOfPartners.set(meeting, count > 0);
-            waiting.addAll(besideAnother(inputs, reached));
-        });
-        ahead.or(graph.reach(mixing, Direction.UP));
-        aheadOfPartners.or(graph.reach(waiting, Direction.UP));
-    }
-
-    /** Those of the vertices for which another of them is chosen. */
-    private static List<Integer> besideAnother(List<Integer> vertices, Predicate<Integer> chosen) {
-        long count = vertices.stream().filter(chosen).count();
-        return vertices.stream()
-                .filter(vertex -> count > (chosen.test(vertex) ? 1 : 0))
-                .toList();
-    }
-
-    private List<Integer> neighbours(Collection<Integer> vertices, Direction direction) {
-        return vertices.stream()
-                .flatMap(vertex -> graph.edges(vertex, direction).stream())
-                .map(Edge::to)
-                .toList();
-    }
-
-    private static <T> List<T> concat(List<T> first, List<T> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

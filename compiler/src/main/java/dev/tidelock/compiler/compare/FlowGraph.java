@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /** Nodes and channels as the vertices of one graph, whose edges point the way that items go. */
@@ -48,6 +49,20 @@ final class FlowGraph {
         up.get(to).add(new Edge(from, role));
     }
 
+    /** A copy without the chosen edges, which are known by the vertex that they leave and their role. */
+    FlowGraph without(BiPredicate<Integer, Integer> chosen) {
+        FlowGraph rest = new FlowGraph();
+        labels.forEach(rest::add);
+        for (int vertex = 0; vertex < size(); vertex++) {
+            for (Edge edge : down.get(vertex)) {
+                if (!chosen.test(vertex, edge.role())) {
+                    rest.connect(vertex, edge.to(), edge.role());
+                }
+            }
+        }
+        return rest;
+    }
+
     int size() {
         return labels.size();
     }
@@ -65,7 +80,17 @@ final class FlowGraph {
         return reach(starts, direction, _ -> true);
     }
 
-    /** The same, by way of the admitted vertices alone. */
+    /** All that lies beyond the starts, which are part of it only in a loop. */
+    BitSet beyond(Collection<Integer> starts, Direction direction) {
+        return reach(
+                starts.stream()
+                        .flatMap(start -> edges(start, direction).stream())
+                        .map(Edge::to)
+                        .toList(),
+                direction);
+    }
+
+    /** The starts and all beyond them, by way of the admitted vertices alone. */
     BitSet reach(Collection<Integer> starts, Direction direction, IntPredicate admits) {
         BitSet reached = new BitSet();
         starts.forEach(reached::set);

@@ -19,6 +19,7 @@ import dev.tidelock.model.Rule;
 import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds all that holds items in one planned connector, and the {@link Profile} of each. */
 final class Holders {
     private static final long ANY_PORT = Hashes.of("port");
+    private static final long ANY_TRANSFORMER = Hashes.of("transformer");
 
     private record Found(
             Holder holder,
@@ -61,31 +64,38 @@ final class Holders {
     /** The channels that give each item to only one of their outputs. */
     final BitSet choosers = new BitSet();
 
+    /** The channels whose first output gives nothing but what they make of an item from each input. */
+    final BitSet pairers = new BitSet();
+
+    /** The channels with an expression. */
+    final BitSet fallible = new BitSet();
+
+    /** The channels with no input. */
+    final BitSet spouts = new BitSet();
+
+    final Ways ways;
+
+    /** The channels at which an item's value can decide where it goes, and all that lies before them. */
+    private final BitSet beforeJudges;
+
+    private final List<Integer> judges = new ArrayList<>();
     private final Wiring wiring;
     private final Map<Integer, Primitive.Keyed> keyedBuffers = new HashMap<>();
     private final Map<Integer, PortSet> ports = new LinkedHashMap<>();
     private final List<Found> found = new ArrayList<>();
     private final Map<Primitive, Long> labels = new HashMap<>();
-    private final Map<Integer, PortSet> namedPorts = new HashMap<>();
-
-    private final Treatments treatments;
-
-    /** By the digest of each port's name, the ports whose items can reach it. */
-    private final Map<Long, PortSet> writers = new HashMap<>();
-
     private final BitSet prefilled = new BitSet();
-    private final BitSet spouts = new BitSet();
+    private final BitSet transformers = new BitSet();
 
     private final ValueFlow values = new ValueFlow();
     private final Totals totals;
     final Map<String, Integer> readers = new HashMap<>();
     final List<Integer> putPorts = new ArrayList<>();
     private final Circuits circuits;
-    private final Joins joins;
 
-    Holders(Connector connector, Plan plan, Set<String> commonPorts) {
+    /** @param early whether the profiles are to have only the evidence that release 0.2 had */
+    Holders(Connector connector, Plan plan, Set<String> commonPorts, boolean early) {
         wiring = new Wiring(connector);
-        treatments = new Treatments(wiring, graph, ports, namedPorts);
         connector.nodes().forEach(_ -> graph.add(FlowGraph.PLAIN));
         connector.ports().forEach(port -> addPort(port, commonPorts.contains(port.name())));
         addBuffers(plan);
@@ -95,10 +105,9 @@ final class Holders {
                 .forEach(channel -> addChannel(channel, cellNames));
         circuitLimit = graph.size();
         totals = findTotals();
-        Ways ways = new Ways(graph);
-        found.forEach(each -> treatments.addHolder(each.vertex()));
-        joins = treatments.joins(ways);
-        circuits = profile(ways);
+        ways = new Ways(graph);
+        beforeJudges = graph.reach(judges, Direction.UP);
+        circuits = profile(early);
     }
 
     /** By vertex, a number for each port and holder. That of a port depends only on its name and direction. */
@@ -128,12 +137,43 @@ final class Holders {
                 .toList();
     }
 
-    /** The holders whose items wait at a join for those of the chosen ones. A register's value is nobody's partner. */
-    List<Profile> partnersOf(Predicate<Profile> chosen) {
-        Predicate<Profile> counted = profile -> !profile.holder().register();
-        BitSet vertices = new BitSet();
-        profiles.stream().filter(counted.and(chosen)).forEach(profile -> vertices.set(profile.vertex()));
-        return within(joins.partnersOf(vertices)).stream().filter(counted).toList();
+    /** As its label in the graph, but the same for all transformers that no item's route depends on. */
+    long routingLabel(int vertex) {
+        return transformers.get(vertex) && !beforeJudges.get(vertex) ? ANY_TRANSFORMER : graph.label(vertex);
+    }
+
+    boolean givesPairs(int vertex, int output) {
+        return output == 0 && pairers.get(vertex);
+    }
+
+    /** See {@link Succession#backlogsBefore}. */
+    Map<Holder, Long> backlogsBefore(ToLongFunction<Holder> counts) {
+        Map<Integer, Profile> byVertex = new HashMap<>();
+        profiles.forEach(profile -> byVertex.put(profile.vertex(), profile));
+        int fromPorts = graph.size();
+        int[] feeders = new int[graph.size()];
+        Arrays.fill(feeders, Ways.SEVERAL);
+        Map<Integer, Long> passing = new HashMap<>(Map.of(fromPorts, 0L));
+        Map<Holder, Long> backlogs = new HashMap<>();
+        graph.components().stream()
+                .filter(members -> members.length == 1)
+                .mapToInt(members -> members[0])
+                .forEach(vertex -> {
+                    int feeder = graph.edges(vertex, Direction.UP).stream()
+                            .mapToInt(edge -> feeders[edge.to()])
+                            .reduce(Ways::either)
+                            .orElse(fromPorts);
+                    Profile own = byVertex.get(vertex);
+                    Long backlog = passing.get(feeder);
+                    feeders[vertex] = own == null ? feeder : vertex;
+                    if (own != null && backlog != null && own.isQueue()) {
+                        passing.put(vertex, backlog + counts.applyAsLong(own.holder()));
+                        if (own.keyed() == null) {
+                            backlogs.put(own.holder(), backlog);
+                        }
+                    }
+                });
+        return backlogs;
     }
 
     /** These holders, and all that are upstream or downstream of them. */
@@ -145,16 +185,6 @@ final class Holders {
     List<Profile> feeding(Set<String> names) {
         return within(graph.reach(
                 names.stream().map(readers::get).filter(Objects::nonNull).toList(), Direction.UP));
-    }
-
-    /** The take ports that the other connector lacks, or may keep from the items of a port that reaches them here. */
-    List<String> readersWithFewerWritersIn(Holders other) {
-        return readers.keySet().stream()
-                .filter(name -> {
-                    PortSet puts = writers.getOrDefault(Hashes.of(name), PortSet.NONE);
-                    return puts.exceeds(other.writers.getOrDefault(Hashes.of(name), PortSet.NONE));
-                })
-                .toList();
     }
 
     /** The holders whose items have met the tokens of the chosen circuits, or will. */
@@ -182,14 +212,6 @@ final class Holders {
                 .toList();
     }
 
-    /** Whether the other connector's holder has a reader that {@code own} lacks, though its items reach that reader here. */
-    boolean bypasses(Profile own, Profile other) {
-        return other.takes()
-                .without(own.takes())
-                .mapToObj(writers::get)
-                .anyMatch(puts -> puts == null || puts.mayMeet(own.puts(), writers::containsKey));
-    }
-
     private List<Profile> within(BitSet vertices) {
         return profiles.stream()
                 .filter(profile -> vertices.get(profile.vertex()))
@@ -206,7 +228,6 @@ final class Holders {
             readers.put(port.name(), vertex);
         }
         ports.put(vertex, PortSet.of(port.name(), common));
-        namedPorts.put(vertex, PortSet.of(port.name(), true));
     }
 
     private void addBuffers(Plan plan) {
@@ -261,9 +282,10 @@ final class Holders {
         keyedBuffers.put(vertex, keyed);
         combiners.set(vertex, channel.inputs().size() > 1);
         choosers.set(vertex, keyed instanceof Primitive.Join);
+        pairers.set(vertex, keyed instanceof Primitive.Join);
         if (!(keyed instanceof Primitive.Delay)) {
-            treatments.addExpression(vertex, channel);
-            treatments.addFallible(vertex, graph.label(vertex));
+            judges.add(vertex);
+            fallible.set(vertex);
         }
         Holder holder = new Holder(End.Kind.POP, name, List.of(new Slot(name, keyed.capacity(), 0)), false);
         values.addBuffer(vertex, holder);
@@ -289,19 +311,29 @@ final class Holders {
         boolean ordered = primitive instanceof Primitive.Rules || primitive instanceof Primitive.PriorityMerger;
         connect(vertex, channel, ordered);
         if (primitive instanceof Primitive.Filter
-                || primitive instanceof Primitive.Transformer
-                || primitive instanceof Primitive.Rules) {
-            treatments.addExpression(vertex, channel);
+                || (primitive instanceof Primitive.Rules rules
+                        && rules.rules().stream()
+                                .anyMatch(rule -> !rule.guards().isEmpty()))) {
+            judges.add(vertex);
         }
-        if (Joins.waitsForSeveral(primitive, channel.inputs().size())) {
-            treatments.addJoin(vertex);
-            combiners.set(vertex);
-        }
+        fallible.set(vertex, Terms.canFail(primitive));
+        transformers.set(vertex, primitive instanceof Primitive.Transformer);
+        combiners.set(vertex, primitive instanceof Primitive.SyncDrain);
         choosers.set(vertex, primitive instanceof Primitive.Router);
         spouts.set(vertex, channel.inputs().isEmpty());
-        int firstCell = found.size();
         if (primitive instanceof Primitive.Rules rules) {
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
+            if (channel.inputs().size() > 1) {
+                Predicate<Rule> combines = rule -> rule.inputs().size() > 1;
+                combiners.set(
+                        vertex,
+                        !rules.cells().isEmpty() || rules.rules().stream().anyMatch(combines));
+                pairers.set(
+                        vertex,
+                        channel.outputs().size() == 1
+                                && rules.cells().isEmpty()
+                                && rules.rules().stream().allMatch(combines));
+            }
             Moves moves = new Moves(rules);
             List<Holder> cells = new ArrayList<>();
             Set<Integer> emptied = rules.rules().stream()
@@ -321,16 +353,6 @@ final class Holders {
             }
             values.addRules(vertex, channel, moves, cells);
         }
-        if (Terms.canFail(primitive)) {
-            treatments.addFallible(
-                    vertex,
-                    firstCell == found.size()
-                            ? graph.label(vertex)
-                            : found.subList(firstCell, found.size()).stream()
-                                    .mapToLong(cell ->
-                                            Objects.requireNonNull(cell.rules()).storing())
-                                    .sum());
-        }
     }
 
     private Totals findTotals() {
@@ -342,21 +364,18 @@ final class Holders {
         return new Totals(values, puts, readers.values(), feeding::get);
     }
 
-    private Circuits profile(Ways ways) {
+    private Circuits profile(boolean early) {
         PortSet[] puts = ways.ports(Direction.UP, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] takes = ways.ports(Direction.DOWN, vertex -> ports.getOrDefault(vertex, PortSet.NONE));
         PortSet[] gates = ways.ports(Direction.DOWN, vertex -> drained(vertex, puts, takes));
-        namedPorts.forEach(
-                (vertex, name) -> name.without(PortSet.NONE).forEach(port -> writers.put(port, puts[vertex])));
         long[] in = ways.digests(Direction.UP, graph::label);
         long[] out = ways.digests(Direction.DOWN, graph::label);
         long[] shapes =
                 ways.digests(Direction.DOWN, vertex -> ports.containsKey(vertex) ? ANY_PORT : graph.label(vertex));
-        Circuits tokens = new Circuits(graph, vertex -> puts[vertex].isEmpty(), prefilled, in, out);
+        Circuits tokens =
+                new Circuits(graph, vertex -> puts[vertex].isEmpty(), early ? new BitSet() : prefilled, in, out);
         Surroundings surroundings = new Surroundings(
                 graph, List.copyOf(ports.keySet()), vertex -> graph.label(vertex) + tokens.position(vertex));
-        Treatments.Routes routes = treatments.trace(ways, gates, joins);
-        Hurdles hurdles = treatments.hurdles(ways, vertex -> puts[vertex].hasCommon());
         for (Found each : found) {
             int vertex = each.vertex();
             Holder holder = each.holder();
@@ -371,9 +390,8 @@ final class Holders {
                     in[vertex],
                     ways.past(vertex, Direction.DOWN, out),
                     ways.past(vertex, Direction.DOWN, shapes),
-                    surroundings.of(vertex),
-                    routes.of(vertex, each.rules()),
-                    totals.has(holder) ? Hurdles.Course.NONE : hurdles.of(vertex),
+                    surroundings.of(vertex).subList(0, early ? Surroundings.RADII : Surroundings.VIEWS),
+                    each.rules(),
                     totals.has(holder),
                     tokens.places(vertex),
                     Wiring.isMain(holder.name()) ? holder.name() : "",
@@ -385,7 +403,9 @@ final class Holders {
 
     /** For a channel with no output, the ports on the ways through its inputs. */
     private PortSet drained(int vertex, PortSet[] puts, PortSet[] takes) {
-        if (!treatments.isDrain(vertex)) {
+        if (vertex < wiring.nodeCount()
+                || ports.containsKey(vertex)
+                || !graph.edges(vertex, Direction.DOWN).isEmpty()) {
             return PortSet.NONE;
         }
         return PortSet.union(graph.edges(vertex, Direction.UP).stream()

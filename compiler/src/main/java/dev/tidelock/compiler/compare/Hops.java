@@ -1,5 +1,6 @@
 package dev.tidelock.compiler.compare;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -16,73 +18,138 @@ import java.util.stream.IntStream;
  * makes in one step. Their digests are equal in two connectors if the same channels lead between the same stations.
  */
 final class Hops {
-    /** One input of a station, fed by {@code node}. Its {@code vertex} is only in the graph that is cut apart. */
-    record Entrance(int station, int node, int vertex) {}
+    /** One input or output of a station, at {@code node}. Its {@code vertex} is only in the graph that is cut apart. */
+    record Door(int station, int role, int node, int vertex) {}
 
-    private final Holders holders;
-    private final Map<Integer, Long> stations;
+    final Holders holders;
+    final Map<Integer, Long> stations;
+
     private final FlowGraph cut = new FlowGraph();
-    private final List<Entrance> entrances = new ArrayList<>();
-    private final Set<Long> places = new HashSet<>();
+    private final List<Door> entrances = new ArrayList<>();
+    private final List<Door> exits = new ArrayList<>();
+    private final Ways ways;
     private final long[] waysIn;
     private final long[] waysOut;
-    private final int[] sources;
-    private final int[] targets;
+
+    /** As {@link #waysOut}, without what lies beyond the channels that make pairs. */
+    private final long[] waysAlone;
+
+    private final Set<Long> places = new HashSet<>();
+    private final Set<Long> arrivals = new HashSet<>();
+    private final Set<Long> departures = new HashSet<>();
 
     /**
      * @param stations by vertex, a number that only its counterpart in the other connector shares
      * @param omitted the vertices to which no hop is to lead
      */
-    Hops(Holders holders, Map<Integer, Long> stations, BitSet omitted) {
+    Hops(Holders holders, Map<Integer, Long> stations, BitSet omitted, IntToLongFunction labels) {
         this.holders = holders;
         this.stations = stations;
-        cutApart(holders.graph, omitted);
-        Ways ways = new Ways(cut);
-        waysIn = ways.digests(Direction.UP, cut::label);
-        // What a channel makes of an item depends on what it combines the item with.
-        waysOut = ways.digests(
-                Direction.DOWN, vertex -> holders.combiners.get(vertex) ? waysIn[vertex] : cut.label(vertex));
-        sources = ways.sole(Direction.UP, vertex -> stations.containsKey(vertex) ? vertex : Ways.NONE);
-        targets = ways.sole(Direction.DOWN, vertex -> vertex >= holders.graph.size() ? vertex : Ways.NONE);
+        cutApart(holders.graph, omitted, labels);
+        ways = new Ways(cut);
+        // Nothing flows through a loop with no buffer, even one of syncs.
+        IntToLongFunction own = vertex -> ways.isInLoop(vertex) ? Hashes.of(cut.label(vertex), 1) : cut.label(vertex);
+        waysIn = ways.digests(Direction.UP, own);
+        // What a channel makes of an item depends on whose items it combines it with.
+        long[] sources = ways.digests(Direction.UP, vertex -> isDoor(vertex) ? cut.label(vertex) : FlowGraph.PLAIN);
+        IntToLongFunction onward = vertex -> holders.combiners.get(vertex)
+                ? Hashes.of(own.applyAsLong(vertex), sources[vertex])
+                : own.applyAsLong(vertex);
+        waysOut = ways.digests(Direction.DOWN, onward);
+        waysAlone = holders.pairers.isEmpty()
+                ? waysOut
+                : new Ways(cut.without(holders::givesPairs)).digests(Direction.DOWN, onward);
         IntStream.range(0, cut.size()).forEach(vertex -> places.add(place(vertex)));
+        holders.combiners.stream()
+                .forEach(combiner ->
+                        holders.graph.edges(combiner, Direction.UP).forEach(input -> arrivals.add(waysIn[input.to()])));
+        exits.forEach(exit -> departures.add(waysAlone[exit.vertex()]));
     }
 
-    /** The stations from which an item's next step differs in the other connector. */
-    List<Integer> editedExits(Hops other) {
-        return stations.keySet().stream()
-                .filter(station -> differs(station, other))
-                .toList();
+    /** The exits from which an item's next step differs in the other connector. */
+    List<Door> editedExits(Hops other) {
+        return exits.stream().filter(exit -> differs(exit.vertex(), other)).toList();
     }
 
-    /** The entrances to which items come from other stations there, or through other channels. */
-    List<Entrance> editedEntrances(Hops other) {
+    /** Whether that step differs before the item is part of a pair. */
+    boolean differsAlone(Door exit, Hops other) {
+        return !holders.givesPairs(exit.station(), exit.role()) && !other.departures.contains(waysAlone[exit.vertex()]);
+    }
+
+    /** Whether items come to that input of a meeting from other stations there, or through other channels. */
+    boolean isReachedOtherwise(int node, Hops other) {
+        return !other.arrivals.contains(waysIn[node]);
+    }
+
+    /** The entrances of which that is so. */
+    List<Door> editedEntrances(Hops other) {
         return entrances.stream()
                 .filter(entrance -> differs(entrance.vertex(), other))
                 .toList();
     }
 
-    /** The numbers of the stations that are entered in a step which differs, if only for another copy of the item. */
-    Set<Long> enteredOtherwise(Hops other) {
+    /**
+     * The numbers of the stations that are entered in a step which differs in the next connector, if only for another copy of the
+     * item. A guard that goes does not count, since what it let in gets in without it, unless it took
+     * something for that from a station that stays.
+     */
+    Set<Long> enteredOtherwiseIn(Hops next) {
+        Set<Long> staying = Set.copyOf(next.stations.values());
+        BitSet lasting = new BitSet();
+        exits.forEach(exit -> lasting.set(exit.vertex(), staying.contains(stations.get(exit.station()))));
+        int[] sources = ways.sole(Direction.UP, vertex -> lasting.get(vertex) ? vertex : Ways.NONE);
+        BitSet paying = cut.reach(
+                meetings()
+                        .filter(meeting -> sources[meeting] == Ways.SEVERAL)
+                        .boxed()
+                        .toList(),
+                Direction.UP);
+        return Sets.union(
+                enteredOtherwise(next, IntStream.concat(forks(), copiers().filter(paying::get))),
+                next.enteredOtherwise(this, next.copiers()));
+    }
+
+    private Set<Long> enteredOtherwise(Hops other, IntStream forks) {
         BitSet beside =
-                cut.reach(forks().filter(fork -> differs(fork, other)).boxed().toList(), Direction.DOWN);
+                cut.reach(forks.filter(fork -> differs(fork, other)).boxed().toList(), Direction.DOWN);
         return entrances.stream()
                 .filter(entrance -> beside.get(entrance.vertex()) || differs(entrance.vertex(), other))
-                .map(entrance -> cut.label(entrance.station()))
+                .map(entrance -> stations.get(entrance.station()))
                 .collect(Collectors.toSet());
     }
 
     /** The vertices from which copies of one item can go to several stations. */
     IntStream forks() {
-        return IntStream.range(0, holders.graph.size())
-                .filter(vertex -> targets[vertex] == Ways.SEVERAL
-                        && !holders.choosers.get(vertex)
-                        && cut.edges(vertex, Direction.DOWN).size() > 1);
+        int[] targets = soleDoors(Direction.DOWN);
+        return IntStream.concat(
+                copiers().filter(vertex -> targets[vertex] == Ways.SEVERAL),
+                stations.keySet().stream()
+                        .mapToInt(station -> station)
+                        .filter(station -> copies(holders.graph, station)));
     }
 
     /** The channels at which different items can meet. A guard, where an item meets only itself, is not one. */
     IntStream meetings() {
+        int[] sources = soleDoors(Direction.UP);
         return holders.combiners.stream()
                 .filter(vertex -> stations.containsKey(vertex) || sources[vertex] == Ways.SEVERAL);
+    }
+
+    private IntStream copiers() {
+        return IntStream.range(0, holders.graph.size()).filter(vertex -> copies(cut, vertex));
+    }
+
+    private boolean copies(FlowGraph graph, int vertex) {
+        return !holders.choosers.get(vertex)
+                && graph.edges(vertex, Direction.DOWN).size() > 1;
+    }
+
+    private int[] soleDoors(Direction direction) {
+        return ways.sole(direction, vertex -> isDoor(vertex) ? vertex : Ways.NONE);
+    }
+
+    private boolean isDoor(int vertex) {
+        return vertex >= holders.graph.size();
     }
 
     private boolean differs(int vertex, Hops other) {
@@ -90,25 +157,28 @@ final class Hops {
     }
 
     private long place(int vertex) {
-        long kind = stations.containsKey(vertex) || vertex >= holders.graph.size() ? cut.label(vertex) : 0;
-        return Hashes.of(kind, Hashes.of(waysIn[vertex], waysOut[vertex]));
+        return Hashes.of(isDoor(vertex) ? cut.label(vertex) : 0, Hashes.of(waysIn[vertex], waysOut[vertex]));
     }
 
-    private void cutApart(FlowGraph graph, BitSet omitted) {
-        for (int vertex = 0; vertex < graph.size(); vertex++) {
-            cut.add(stations.getOrDefault(vertex, graph.label(vertex)));
-        }
-        for (int vertex = 0; vertex < graph.size(); vertex++) {
+    private void cutApart(FlowGraph graph, BitSet omitted, IntToLongFunction labels) {
+        IntStream.range(0, graph.size()).mapToLong(labels).forEach(cut::add);
+        for (int vertex = omitted.nextClearBit(0); vertex < graph.size(); vertex = omitted.nextClearBit(vertex + 1)) {
             for (Edge edge : graph.edges(vertex, Direction.UP)) {
-                int end = vertex;
-                if (stations.containsKey(vertex)) {
-                    end = cut.add(Hashes.of(cut.label(vertex), edge.role()));
-                    entrances.add(new Entrance(vertex, edge.to(), end));
-                }
-                if (!omitted.get(vertex)) {
-                    cut.connect(edge.to(), end, edge.role());
-                }
+                cut.connect(
+                        door(edge.to(), edge.role(), vertex, exits, "exit"),
+                        door(vertex, edge.role(), edge.to(), entrances, "entrance"),
+                        edge.role());
             }
         }
+    }
+
+    /** The vertex itself, unless it is a station. */
+    private int door(int vertex, int role, int node, List<Door> doors, String side) {
+        Long station = stations.get(vertex);
+        if (station == null) {
+            return vertex;
+        }
+        doors.add(new Door(vertex, role, node, cut.add(Hashes.of(Hashes.of(station, role), side.hashCode()))));
+        return doors.getLast().vertex();
     }
 }

@@ -38,6 +38,7 @@ final class Pairing {
 
     private final List<Profile> old;
     private final List<Profile> next;
+    private final int views;
     private final IdentityHashMap<Profile, Profile> partners = new IdentityHashMap<>();
     private final IdentityHashMap<Profile, String> doubts = new IdentityHashMap<>();
 
@@ -47,6 +48,7 @@ final class Pairing {
     Pairing(List<Profile> old, List<Profile> next) {
         this.old = old;
         this.next = next;
+        views = old.isEmpty() ? 0 : old.getFirst().surroundings().size();
         pairKeyed(Profile::times);
         pairKeyed(profile -> profile.mainName().isEmpty() ? null : profile.mainName());
         pairUnchanged();
@@ -92,7 +94,7 @@ final class Pairing {
     private void pairUnchanged() {
         pairWithinService(Profile::likeness);
         pairCircuits();
-        for (int view = 0; view < Surroundings.VIEWS; view++) {
+        for (int view = 0; view < views; view++) {
             int chosen = view;
             pairWithinService(profile -> List.of(
                     profile.wayIn(), profile.wayOut(), profile.surroundings().get(chosen)));
@@ -124,7 +126,7 @@ final class Pairing {
         pairWithinService(profile -> List.of(profile.wayOut(), profile.puts().digest));
         pairWithinService(Profile::wayIn);
         pairWithinService(Profile::wayOut);
-        for (int view = 0; view < Surroundings.VIEWS; view++) {
+        for (int view = 0; view < views; view++) {
             int chosen = view;
             pairWithinService(profile -> profile.surroundings().get(chosen));
         }

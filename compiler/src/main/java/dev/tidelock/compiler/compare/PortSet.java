@@ -1,12 +1,9 @@
 package dev.tidelock.compiler.compare;
 
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -52,27 +49,6 @@ final class PortSet {
                 sets.stream().anyMatch(set -> set.hasStranger));
     }
 
-    /** Whether two of the sets have a port in common. */
-    static boolean overlap(List<PortSet> sets) {
-        Set<Long> seen = new HashSet<>();
-        return sets.size() > 1
-                && !sets.stream()
-                        .flatMapToLong(set -> Arrays.stream(set.common))
-                        .allMatch(seen::add);
-    }
-
-    /** For a set of routes to or from ports: the same routes, each with one more channel on it. */
-    PortSet through(long label) {
-        return label == FlowGraph.PLAIN
-                ? this
-                : new PortSet(
-                        Arrays.stream(common)
-                                .map(route -> Hashes.of(label, route))
-                                .sorted()
-                                .toArray(),
-                        hasStranger);
-    }
-
     boolean isEmpty() {
         return common.length == 0 && !hasStranger;
     }
@@ -89,17 +65,6 @@ final class PortSet {
     /** The digests of the ports, of those that both connectors have, which it has and the other set lacks. */
     LongStream without(PortSet other) {
         return Arrays.stream(common).filter(port -> Arrays.binarySearch(other.common, port) < 0);
-    }
-
-    PortSet minus(PortSet other) {
-        return new PortSet(without(other).toArray(), hasStranger);
-    }
-
-    /** Whether the sets have a port in common, or may have, given which digests stand for a single port. */
-    boolean mayMeet(PortSet other, LongPredicate single) {
-        return without(other).count() < common.length
-                || !LongStream.concat(Arrays.stream(common), Arrays.stream(other.common))
-                        .allMatch(single);
     }
 
     /** In words, given the common ports by their digests. */

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wayOut the same for where they go
  * @param wayOutShape {@code wayOut} without the names of ports
  * @param surroundings digests of what is around it in any direction, the widest view first
- * @param treatment the expressions that its items have passed, and will
- * @param course all the expressions that could fail on its items
+ * @param rules null for buffers
  * @param total whether it holds only {@link Totals}, or what is made of them
  * @param places where it is in a circuit of tokens, in each of {@link Circuits#VIEWS}; empty if no token comes to it
  * @param mainName its name if that has only nodes of the main component, and otherwise empty
@@ -35,38 +34,37 @@ record Profile(
         long wayOut,
         long wayOutShape,
         List<Long> surroundings,
-        Treatment treatment,
-        Hurdles.Course course,
+        @Nullable CellRules rules,
         boolean total,
         List<Long> places,
         String mainName,
         long tokens,
         int circuit) {
 
-    /**
-     * Routes from the put ports and to the take ports, known by the expressions that judge or rewrite items on them.
-     *
-     * @param commonAfter a digest of {@code after} without the routes to ports that the other connector lacks
-     */
-    record Treatment(PortSet before, PortSet after, long commonAfter, Joins.Debts debts) {
-        boolean sameWayOut(Treatment heir) {
-            return after.digest == heir.after.digest;
-        }
-
-        /** New routes do not count. */
-        boolean sameWayIn(Treatment heir) {
-            return before.digest == heir.before.digest || (!before.isEmpty() && !before.exceeds(heir.before));
-        }
+    /** Whether a cell's own rules bring items into the heir as they do into it. */
+    boolean isFilledLike(Profile heir) {
+        return rules == null || (heir.rules != null && rules.fillsLike(heir.rules));
     }
 
-    /** Whether what is handed over ends as in the old connector, or as if it had been put to the new. */
-    boolean goesOnIn(Profile heir) {
-        return treatment.sameWayOut(heir.treatment) || treatment.sameWayIn(heir.treatment) || sameTotalIn(heir);
+    boolean isReadLike(Profile heir) {
+        return rules == null || (heir.rules != null && rules.readsLike(heir.rules));
     }
 
-    /** Whether it is a total that means the same as before at each port that stays. Other ports may come and go. */
-    boolean sameTotalIn(Profile heir) {
-        return total && heir.total && treatment.commonAfter == heir.treatment.commonAfter;
+    boolean givesTo(int output) {
+        return rules == null || rules.giving(output).isPresent();
+    }
+
+    /** How long a keyed buffer keeps an item, or for how many tries. A lease promises the item nothing. */
+    long limit() {
+        return keyed == null ? 0 : times().getLast();
+    }
+
+    boolean isQueue() {
+        return rules == null && (keyed == null || keyed instanceof Primitive.Delay);
+    }
+
+    boolean countsTries() {
+        return keyed instanceof Primitive.Jobs;
     }
 
     /** The settings of a keyed buffer that say when its items leave. */

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,62 +61,24 @@ public final class Succession {
     public record Slot(String name, int capacity, int initial) {}
 
     /**
-     * Where a holder's items are against all that differs between the connectors.
-     *
-     * @param editBehind whether one of them, or a copy of it, may have passed some of that
-     * @param editAhead whether one of them may yet pass some
-     * @param editBeforePartners whether some lies on the way of the items that they will meet
-     * @param anyBehind as {@code editBehind}, which leaves out the branches that only serve new ports, but with those
-     * @param anyAhead likewise for {@code editAhead}
-     */
-    public record Position(
-            boolean editBehind, boolean editAhead, boolean editBeforePartners, boolean anyBehind, boolean anyAhead) {
-        static final Position APART = new Position(false, false, false, false, false);
-        static final Position WITHIN = new Position(true, true, true, true, true);
-
-        public Position {
-            anyBehind |= editBehind;
-            anyAhead |= editAhead;
-        }
-
-        /** Whether the items could end as in no one connector. Between new readers alone, they end as before at all old ports. */
-        public boolean isPartway() {
-            return (editBehind && anyAhead) || (anyBehind && editAhead);
-        }
-
-        /** The same for items that are behind an earlier change, even one that only added readers. */
-        public boolean isPartwayAfterChange() {
-            return isPartway() || editAhead || editBeforePartners;
-        }
-    }
-
-    /**
      * What becomes of one holder. Only those of dead letters can have the same heir.
      *
      * @param remark whom the heir serves, or why there is none, as the end of a sentence about {@code before}
      * @param circuit the same for all holders among which the connector's own tokens go round
-     * @param objection why items that went to the heir would end as in neither connector, as the end of a sentence
-     * @param sameWayIn whether an item that was put to the old connector could have come to the heir as it is, and its partners to theirs
-     * @param sameWayOut whether the heir's items pass the same expressions to the same readers
-     * @param harderWayIn whether an expression that could fail is added to the steps that bring items to it
-     * @param easierWayOut whether one is gone from those that take them on
      * @param sameTotal whether it is a running total, and only ports that come or go change the way out
      * @param newPort whether the heir serves a port that the old connector lacks
      * @param sameStart whether the heir starts with the same contents
+     * @param spentOtherwise whether it starts with credits, which nobody reads, and the change alters what uses them up
      */
     public record Match(
             Holder before,
             @Nullable Holder heir,
             String remark,
             int circuit,
-            @Nullable String objection,
-            boolean sameWayIn,
-            boolean sameWayOut,
-            boolean harderWayIn,
-            boolean easierWayOut,
             boolean sameTotal,
             boolean newPort,
             boolean sameStart,
+            boolean spentOtherwise,
             Position position) {
         /** Whether it can hold anything but the connector's own tokens, if those places may have items from a port that is gone. */
         public boolean mayHoldItems(Set<String> stranded) {
@@ -124,37 +87,11 @@ public final class Succession {
 
         /** With an heir that an operator has chosen, of whose ways nothing is known to be the same. */
         public Match withHeir(Holder chosen) {
-            return new Match(
-                    before,
-                    chosen,
-                    "as --keep says",
-                    circuit,
-                    null,
-                    false,
-                    false,
-                    true,
-                    false,
-                    false,
-                    false,
-                    false,
-                    Position.WITHIN);
+            return new Match(before, chosen, "as --keep says", circuit, false, false, false, false, Position.WITHIN);
         }
 
         private static Match ofDeadLetters(Holder before, @Nullable Holder heir, String remark) {
-            return new Match(
-                    before,
-                    heir,
-                    remark,
-                    NO_CIRCUIT,
-                    null,
-                    true,
-                    true,
-                    false,
-                    false,
-                    false,
-                    false,
-                    true,
-                    Position.APART);
+            return new Match(before, heir, remark, NO_CIRCUIT, false, false, true, false, Position.APART);
         }
     }
 
@@ -170,13 +107,14 @@ public final class Succession {
     /** The old holders whose items meet a ring of tokens. */
     private final Set<Holder> takingTurns;
 
-    /** The old holders whose items have partners that could not have come to their heirs as they are. */
-    private final Set<Holder> withOldPartners;
-
     public Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
+        this(before, oldPlan, after, newPlan, false);
+    }
+
+    private Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan, boolean early) {
         Set<String> commonPorts = Set.copyOf(Sets.intersection(portNames(before), portNames(after)));
-        old = new Holders(before, oldPlan, commonPorts);
-        next = new Holders(after, newPlan, commonPorts);
+        old = new Holders(before, oldPlan, commonPorts, early);
+        next = new Holders(after, newPlan, commonPorts, early);
         pairing = new Pairing(old.profiles, next.profiles);
         circuits = new DisjointSets(old.circuitLimit + next.circuitLimit);
         for (Profile profile : next.profiles) {
@@ -186,10 +124,6 @@ public final class Succession {
             }
         }
         findReseeded();
-        withOldPartners = holders(old.partnersOf(profile -> {
-            Profile heir = pairing.partner(profile);
-            return heir != null && !profile.treatment().sameWayIn(heir.treatment());
-        }));
         takingTurns = holders(old.steeredBy(_ -> true));
         zone = new EditZone(old, next, pairing);
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
@@ -201,24 +135,23 @@ public final class Succession {
                     heir == null ? null : heir.holder(),
                     heir == null ? pairing.whyAlone(profile) : heir.takes().describe(ports),
                     profile.circuit() == NO_CIRCUIT ? NO_CIRCUIT : circuits.find(profile.circuit()),
-                    heir == null ? null : objection(profile, heir),
-                    heir != null
-                            && profile.treatment().sameWayIn(heir.treatment())
-                            && !withOldPartners.contains(profile.holder()),
-                    heir != null && profile.treatment().sameWayOut(heir.treatment()),
-                    heir != null && profile.course().growsIn(heir.course()),
-                    heir != null && profile.course().isEasedIn(heir.course()),
-                    heir != null && profile.sameTotalIn(heir),
+                    heir != null && zone.keepsTotal(profile, heir),
                     heir != null && heir.takes().hasStranger,
                     heir != null && profile.tokens() == heir.tokens(),
+                    profile.holder().startsWithTokens() && profile.takes().isEmpty() && zone.isLeftOtherwise(profile),
                     heir == null ? Position.WITHIN : zone.of(profile, heir)));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
     }
 
+    /** With the very heirs that release 0.2 chose. */
+    public static Succession asInRelease02(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
+        return new Succession(before, oldPlan, after, newPlan, true);
+    }
+
     /** The buffers and cells that can hold only what they have inherited, since nothing in the connector feeds them. */
     public static List<String> unfed(Connector connector, Plan plan) {
-        return slotNames(new Holders(connector, plan, Set.of()).unfed());
+        return slotNames(new Holders(connector, plan, Set.of(), false).unfed());
     }
 
     public List<Match> matches() {
@@ -285,9 +218,25 @@ public final class Succession {
         return holders(next.feeding(readers));
     }
 
-    /** The take ports that go, or that the items of some put port may reach no longer. */
-    public List<String> readersThatLoseWriters() {
-        return old.readersWithFewerWritersIn(next);
+    /** The take ports that go, and those former ones that do not come back. */
+    public Set<String> lostReaders(List<String> former) {
+        return Sets.difference(Sets.union(old.readers.keySet(), Set.copyOf(former)), next.readers.keySet());
+    }
+
+    /** As {@link #beyond}, among the new holders. */
+    public Set<Holder> beyondHeirs(Predicate<Holder> chosen) {
+        return holders(next.beyond(next.profiles.stream()
+                .filter(profile -> chosen.test(profile.holder()))
+                .toList()));
+    }
+
+    /**
+     * For the new fifos whose items all come in order through one row of queues, how many that row starts with.
+     *
+     * @param counts how many items each new holder starts with
+     */
+    public Map<Holder, Long> backlogsBefore(ToLongFunction<Holder> counts) {
+        return next.backlogsBefore(counts);
     }
 
     /** The new buffers and cells that no put can reach, but the contents of the chosen old holders can. */
@@ -309,32 +258,6 @@ public final class Succession {
 
     private static Set<Holder> holders(List<Profile> profiles) {
         return profiles.stream().map(Profile::holder).collect(Collectors.toCollection(LinkedHashSet::new));
-    }
-
-    private @Nullable String objection(Profile profile, Profile heir) {
-        if (!profile.goesOnIn(heir)) {
-            return "the way to it and the way from it both change";
-        }
-        if (!profile.holder().register()
-                && heir.treatment().debts().exceed(profile.treatment().debts())) {
-            return "would lie before a new join, for which its items have no partners or credits";
-        }
-        if (!profile.holder().register()
-                && profile.treatment().debts().areLeftBy(heir.treatment().debts())) {
-            return "would no longer lie between a fork and its join, though its items have left partners or taken credits";
-        }
-        if (withOldPartners.contains(profile.holder())
-                && !profile.treatment().sameWayOut(heir.treatment())
-                && !profile.sameTotalIn(heir)) {
-            return "the way from it changes, and so does the way to the partners that its items wait for";
-        }
-        if (profile.course().isShortOf(heir.course()) && profile.course().isEasedIn(heir.course())) {
-            return "an expression behind it goes, moves or changes, and its items have not met a new expression beside the way to it";
-        }
-        if (old.bypasses(profile, heir)) {
-            return "would gain a reader that may have had the same items already";
-        }
-        return next.bypasses(heir, profile) ? "would lose a reader that still gets the items of its writers" : null;
     }
 
     private void findReseeded() {

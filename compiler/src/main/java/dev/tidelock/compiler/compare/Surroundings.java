@@ -19,7 +19,7 @@ import java.util.function.IntToLongFunction;
  */
 final class Surroundings {
     /** Each reaches about twice as far as the next. */
-    private static final int RADII = 4;
+    static final int RADII = 4;
 
     static final int VIEWS = 2 * RADII;
 

@@ -3,7 +3,6 @@ package dev.tidelock.compiler.compare;
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -51,65 +50,6 @@ final class Ways {
         return sets;
     }
 
-    /**
-     * The routes from each vertex to the {@code ends} beyond it, known by the labels on them, its own included, and
-     * by the checks beside them. In a loop they are the shortest, and have all the loop's labels besides.
-     */
-    PortSet[] routes(Direction direction, IntFunction<PortSet> ends, IntToLongFunction labels, SideChecks checks) {
-        PortSet[] routes = new PortSet[graph.size()];
-        Arrays.fill(routes, PortSet.NONE);
-        for (int[] members : farthestFirst(direction)) {
-            List<Integer> doors = new ArrayList<>();
-            for (int vertex : members) {
-                List<PortSet> found = new ArrayList<>(List.of(ends.apply(vertex)));
-                graph.edges(vertex, direction).stream()
-                        .filter(edge -> leaves(vertex, edge))
-                        .forEach(edge -> found.add(across(vertex, edge.to(), direction, routes, checks)
-                                .through(edge.role())));
-                found.removeIf(PortSet::isEmpty);
-                routes[vertex] = PortSet.union(found).through(labels.applyAsLong(vertex));
-                if (!found.isEmpty()) {
-                    doors.add(vertex);
-                }
-            }
-            if (members.length > 1) {
-                goRound(members, doors, direction, routes, labels, checks);
-            }
-        }
-        return routes;
-    }
-
-    /** The routes of a vertex's neighbour in that direction, extended to the vertex. */
-    static PortSet across(int vertex, int neighbour, Direction direction, PortSet[] routes, SideChecks checks) {
-        return routes[neighbour].through(
-                direction == Direction.UP ? checks.beside(neighbour, vertex) : checks.beside(vertex, neighbour));
-    }
-
-    private void goRound(
-            int[] loop,
-            List<Integer> doors,
-            Direction direction,
-            PortSet[] routes,
-            IntToLongFunction labels,
-            SideChecks checks) {
-        graph.spread(
-                doors,
-                direction.opposite(),
-                vertex -> componentOf[vertex] == componentOf[loop[0]],
-                (vertex, nearer) -> {
-                    if (!nearer.isEmpty()) {
-                        routes[vertex] = PortSet.union(nearer.stream()
-                                        .map(other -> across(vertex, other, direction, routes, checks))
-                                        .toList())
-                                .through(labels.applyAsLong(vertex));
-                    }
-                });
-        long all = Arrays.stream(loop).mapToLong(labels).sum();
-        for (int vertex : loop) {
-            routes[vertex] = routes[vertex].through(all);
-        }
-    }
-
     /** A digest of the labels of each vertex and all beyond it, to which plain vertices add nothing. */
     long[] digests(Direction direction, IntToLongFunction labels) {
         long[] digests = new long[graph.size()];
@@ -145,7 +85,7 @@ final class Ways {
         return found;
     }
 
-    private static int either(int one, int other) {
+    static int either(int one, int other) {
         return one == NONE || one == other ? other : other == NONE ? one : SEVERAL;
     }
 

@@ -161,17 +161,19 @@ final class Planner {
         Value value = step.value(use);
         Step.Fault fault = step.fault();
         if (value != null && fault != null && use > 0) {
-            String origin = view.end(step.end(0)).definition.name();
+            LiveEnd origin = view.end(step.end(0));
+            Lane items = end.region.context.host.level() < 2 ? null : origin.first();
             long now = end.region.context.epochMillis();
             return new DeadLetter(
                             value,
                             new DeadLetter.Cause(
-                                    origin,
+                                    origin.definition.name(),
                                     fault.expression(),
                                     fault.error(),
                                     now,
                                     stepId,
-                                    end.region.part.store.part().deployment()))
+                                    end.region.part.store.part().deployment(),
+                                    items == null ? null : items.cursor))
                     .seal();
         }
         return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;

@@ -1,0 +1,40 @@
+package dev.tidelock.compiler.compare;
+
+/** A kind of difference between two connectors, as an item meets it. The catalog stores these names. */
+public enum EditKind {
+    /** A branch that leads only to new take ports. */
+    NEW_READER,
+
+    /** The same, with an expression that can fail, and would then stop the item for all its readers. */
+    NEW_CHECK,
+
+    /** A branch that led only to take ports that are gone. */
+    LOST_READER,
+
+    /** More time or tries. An item that has them still ahead gets what either connector promises. */
+    LONGER_WAIT,
+
+    /** Less time or fewer tries. An item that has passed them got what either connector promises. */
+    SHORTER_WAIT,
+
+    /** It alters how an item arrives, but not where. */
+    FORM,
+
+    OTHER;
+
+    /** Whether an item that has passed this as it was may pass that part of the same change as it will be. */
+    boolean allows(EditKind ahead) {
+        return switch (this) {
+            case NEW_READER, NEW_CHECK -> ahead == NEW_READER;
+            case LOST_READER -> ahead == LOST_READER;
+            case LONGER_WAIT -> ahead == FORM || ahead == LOST_READER;
+            case SHORTER_WAIT, FORM, OTHER -> false;
+        };
+    }
+
+    /** The same for a later change. By then, neither connector would bring the item to a reader whose fork it has passed. */
+    boolean allowsLater(EditKind ahead) {
+        return allows(ahead)
+                || ((this == NEW_READER || this == LOST_READER) && (ahead == FORM || ahead == SHORTER_WAIT));
+    }
+}
