@@ -19,12 +19,14 @@ class Stalled:
 
     def __init__(self, puts: bool) -> None:
         self.cancelled = False
-        self._opened = wire.Opened(is_put_port=puts, next_seq=1)
+        self.resumes: list[wire.Open] = []
+        self._opened = wire.Opened(is_put_port=puts, next_seq=1, generation=7)
 
     def session(self, requests: Iterator[wire.Request], _: grpc.ServicerContext) -> Iterator[wire.Response]:
         due = time.monotonic() + 3
         for request in requests:
             self.cancelled |= request.cancel or any(run.cancelled for run in request.puts)
+            self.resumes += [request.open] if request.open.resume else []
             late = time.monotonic() > due and not self._opened.is_put_port
             seqs = [run.first_seq for run in request.puts]
             yield wire.Response(
@@ -43,6 +45,7 @@ class Endings(Case):
         self.assertEqual(writer.put(1, timeoutMs=0)["outcome"], "unknown")
         writer.call("close")
         self.assertFalse(server.cancelled)
+        self.assertEqual(server.resumes[-1].follows, 7, "only a resume ends puts that are still on their way")
 
     def test_a_numbered_import_that_gives_up_cancels_no_line(self) -> None:
         ended = self._command(server := Stalled(puts=True), "put", "a/in", "--seq=1")

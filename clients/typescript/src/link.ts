@@ -89,6 +89,10 @@ function countQuietTick(stream: Stream): void {
   stream.quietTicks++;
 }
 
+function newGeneration(): number {
+  return randomInt(2, 2 ** 48);
+}
+
 function needsNewConnection(stream: Stream, isOpen: boolean): boolean {
   if (stream.unproven) return stream.quietTicks >= GREETING_TICKS;
   if (!isOpen && stream.behindTransfer) return stream.quietTicks >= QUEUED_OPENING_TICKS;
@@ -138,7 +142,7 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? randomInt(2, 2 ** 48) : 0 };
+    this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? newGeneration() : 0 };
     this.#listener = listener;
     this.#detour = new Detour(servers);
     this.#trouble = new Trouble(open.port ?? "");
@@ -147,6 +151,15 @@ export class Link {
   /** The end of any later stream withdraws its requests. */
   leave(): void {
     this.#open = { ...this.#open, reconnects: false };
+  }
+
+  /** Ends all that was sent so far, even what is still on its way, unless another session has the name by now. */
+  resumeAgain(): void {
+    this.#open = { ...this.#open, resume: true, follows: this.#open.generation ?? 0, generation: newGeneration() };
+    for (const stream of this.#streams.values()) this.#drop(stream);
+    this.#lostLeader = "";
+    this.#asked.clear();
+    this.askNext();
   }
 
   isWritable(): boolean {
@@ -390,7 +403,7 @@ export class Link {
     if (response.feed && stream === this.#current) this.#switchFeed(response.feed);
     if (response.redirect) {
       this.#follow(stream, response.redirect.leader ?? "", response.redirect.fallbacks ?? []);
-    } else if (toNumber(response.error?.generation) !== 0) {
+    } else if (toNumber(response.error?.generation) !== 0 && !this.#everOpened) {
       this.#openAfter(stream, response.error?.generation);
     } else if (response.error) {
       this.#rejected(stream, toError(response.error));

@@ -56,6 +56,7 @@ export class Session implements Listener {
   #closedUnopened = false;
   #leaveSent = false;
   #leaveAnswered = false;
+  #resumedAgain = false;
 
   constructor(
     readonly servers: Servers,
@@ -311,6 +312,12 @@ export class Session implements Listener {
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
     const stopped = this.#doneAtStop !== undefined && this.#ticks - (this.#closingSince ?? 0) >= LEAVE_TICKS;
+    if (stopped && this.window.unsettled > 0 && this.settings.resume && !this.#resumedAgain) {
+      // `leave` may lie behind large puts.
+      this.#resumedAgain = true;
+      this.#leaveSent = this.#leaveAnswered = false;
+      this.#link.resumeAgain();
+    }
     const settled = (this.window.unsettled === 0 || stopped) && !this.#mayForget() && this.#done.isSaved();
     if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
     this.#doneAccountedFor = true;
@@ -328,7 +335,7 @@ export class Session implements Listener {
       this.#link.leave();
       return { leave: true, ping: true };
     }
-    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil;
+    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil && !this.#resumedAgain;
     if (!(sendOperations || this.#checkInDue || this.#cancelWanted || this.#done.isUnsent())) return undefined;
     this.#checkInDue = false;
     const request: Request = {};
@@ -379,7 +386,8 @@ export class Session implements Listener {
    */
   #isLeaving(): boolean {
     const since = this.#closingSince;
-    if (since === undefined || this.#leaveAnswered || this.#ticks - since >= LEAVE_TICKS) return false;
+    if (since === undefined || this.#leaveAnswered) return false;
+    if (this.#ticks - since >= LEAVE_TICKS) return this.#resumedAgain;
     if (this.#doneAtStop !== undefined) return true;
     if (this.atOpen === undefined) return !this.settings.resume;
     return toNumber(this.atOpen.nextSeq) === 1 && this.window.next === this.#firstSeq && !this.#mayForget();

@@ -70,6 +70,10 @@ def _is_unanswered(stream: Stream, is_open: bool) -> bool:
     return stream.still_ticks >= _GREETING_TICKS and not (stream.may_be_in_transfer() if is_open else stream.connected)
 
 
+def _new_generation() -> int:
+    return 2 + secrets.randbits(62)
+
+
 class Link:
     def __init__(self, servers: Servers, opening: wire.Open, listener: Listener) -> None:
         self._servers = servers
@@ -77,7 +81,7 @@ class Link:
         self._opening.protocol = _PROTOCOL
         self._opening.reconnects = True
         if opening.resume:
-            self._opening.generation = 2 + secrets.randbits(62)
+            self._opening.generation = _new_generation()
         self._listener = listener
         self._streams: dict[str, Stream] = {}
         self._current: Stream | None = None
@@ -105,6 +109,15 @@ class Link:
     def leave(self) -> None:
         """The end of any later stream withdraws its requests."""
         self._opening.reconnects = False
+
+    def resume_again(self) -> None:
+        """Ends all that was sent so far, even what is still on its way, unless another session has the name by now."""
+        self._opening.resume = True
+        self._opening.follows, self._opening.generation = self._opening.generation, _new_generation()
+        self._drop_all_but(None)
+        self._opening.lost_leader = ""
+        self._asked.clear()
+        self.ask_next()
 
     def trouble(self) -> str:
         """Why an answer may be missing."""
@@ -193,7 +206,7 @@ class Link:
             self._switch_feed(response.feed)
         if response.HasField("redirect"):
             self._follow(stream, response.redirect)
-        elif response.error.generation:
+        elif response.error.generation and not self._ever_opened:
             self._open_after(stream, response.error.generation)
         elif response.HasField("error"):
             self._rejected(stream, from_wire(response.error))

@@ -83,7 +83,7 @@ class Session:
         self._flush_due = self._cancel_wanted = self._forget_sent = False
         # A new stream gets a request even if it is empty, since a change waits for that.
         self._check_in_due = False
-        self._closed_unopened = self._leave_sent = self._leave_answered = False
+        self._closed_unopened = self._leave_sent = self._leave_answered = self._resumed_again = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
@@ -309,7 +309,7 @@ class Session:
                 self._leave_sent = True
                 self._link.leave()
                 return wire.Request(leave=True, ping=True)
-            send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until
+            send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until and not self._resumed_again
             if not (send_operations or self._check_in_due or self._cancel_wanted or self._done.is_unsent()):
                 return None
             self._check_in_due = False
@@ -388,6 +388,10 @@ class Session:
                 return
             self._flush_due = False
             stopped = self._done_at_stop is not None and self._ticks - (self.closing_since or 0) >= _LEAVE_TICKS
+            if stopped and self.window.unsettled > 0 and self.options.resume and not self._resumed_again:
+                # `leave` may lie behind large puts.
+                self._resumed_again, self._leave_sent, self._leave_answered = True, False, False
+                self._link.resume_again()
             settled = (self.window.unsettled == 0 or stopped) and not self._may_forget() and self._done.is_saved()
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
             finished = finished and not self._is_leaving()
@@ -480,8 +484,10 @@ class Session:
 
         An opening may have reached it unanswered, so that goes on, unless it could end a later session.
         """
-        if self.closing_since is None or self._leave_answered or self._ticks - self.closing_since >= _LEAVE_TICKS:
+        if self.closing_since is None or self._leave_answered:
             return False
+        if self._ticks - self.closing_since >= _LEAVE_TICKS:
+            return self._resumed_again
         if self._done_at_stop is not None:
             return True
         if not self.opened.is_set():

@@ -132,7 +132,7 @@ final class Link {
         this.open = open.toBuilder()
                 .setProtocol(PROTOCOL)
                 .setReconnects(true)
-                .setGeneration(open.getResume() ? GENERATIONS.nextLong(2, Long.MAX_VALUE) : open.getGeneration())
+                .setGeneration(open.getResume() ? newGeneration() : open.getGeneration())
                 .build();
         this.listener = listener;
         trouble = new Trouble(open.getPort());
@@ -146,6 +146,23 @@ final class Link {
     /** The end of any later stream withdraws its requests. */
     void leave() {
         open = open.toBuilder().setReconnects(false).build();
+    }
+
+    /** Ends all that was sent so far, even what is still on its way, unless another session has the name by now. */
+    void resumeAgain() {
+        open = open.toBuilder()
+                .setResume(true)
+                .setFollows(open.getGeneration())
+                .setGeneration(newGeneration())
+                .build();
+        streams().forEach(Stream::drop);
+        lostLeader = "";
+        asked.clear();
+        askNext(true);
+    }
+
+    private static long newGeneration() {
+        return GENERATIONS.nextLong(2, Long.MAX_VALUE);
     }
 
     boolean isWritable() {
@@ -545,7 +562,7 @@ final class Link {
             }
             if (response.hasRedirect()) {
                 follow(response.getRedirect());
-            } else if (response.getError().getGeneration() != 0) {
+            } else if (response.getError().getGeneration() != 0 && !everOpened) {
                 openAfter(response.getError().getGeneration());
             } else if (response.hasError()) {
                 rejected(TidelockException.of(response.getError()));

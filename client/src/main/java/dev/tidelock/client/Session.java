@@ -84,6 +84,10 @@ final class Session implements Link.Listener {
 
     private boolean leaveSent;
     private boolean leaveAnswered;
+    /** Whether closing has given up the puts that still wait. */
+    private boolean stopped;
+
+    private boolean resumedAgain;
     /** Whether {@code close} has nothing more to say of {@code done}. */
     private boolean doneAccountedFor;
 
@@ -474,6 +478,7 @@ final class Session implements Link.Listener {
 
     private void flush() {
         wake();
+        stopIfDue();
         for (Request request = nextRequest(); request != null; request = nextRequest()) {
             link.send(request);
         }
@@ -481,6 +486,20 @@ final class Session implements Link.Listener {
         TidelockException last = finished();
         if (last != null) {
             end(last);
+        }
+    }
+
+    private synchronized void stopIfDue() {
+        if (stopped || doneAtStop < 0 || ticker.ticks() - closingSinceTick < LEAVE_TICKS) {
+            return;
+        }
+        stopped = true;
+        if (window.unsettled() > 0 && resumes()) {
+            // The request to leave may lie behind large puts.
+            resumedAgain = true;
+            leaveSent = false;
+            leaveAnswered = false;
+            link.resumeAgain();
         }
     }
 
@@ -492,7 +511,8 @@ final class Session implements Link.Listener {
             link.leave();
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
-        boolean sendOperations = ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
+        boolean sendOperations =
+                !resumedAgain && ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = !isOpen() && mayForget();
         if (forgetSent
                 || !(sendOperations || checkInDue || cancelWanted || forget || done.isUnsent())
@@ -547,12 +567,11 @@ final class Session implements Link.Listener {
                 && (unused || doneAtStop >= 0)
                 && !mayForget()
                 && !leaveAnswered
-                && ticker.ticks() - closingSinceTick < LEAVE_TICKS;
+                && (resumedAgain || ticker.ticks() - closingSinceTick < LEAVE_TICKS);
     }
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */
     private synchronized @Nullable TidelockException finished() {
-        boolean stopped = doneAtStop >= 0 && ticker.ticks() - closingSinceTick >= LEAVE_TICKS;
         boolean settled = firstSeq == 0 || ((window.unsettled() == 0 || stopped) && !mayForget() && done.isSaved());
         if (failure != null || isOpen() || !settled || isLeaving()) {
             return null;
