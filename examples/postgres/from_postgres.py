@@ -2,15 +2,19 @@
 
 import sys
 import time
+from collections.abc import Iterator
 
 import psycopg
 import tidelock
 
 # Ids have gaps and commit out of order, so each row gets a seq of its own. That is saved before the row is put.
 NUMBER = """
-    WITH fresh AS (SELECT id, row_number() OVER (ORDER BY id) AS n FROM outbox WHERE seq IS NULL ORDER BY id LIMIT 100)
+    WITH fresh AS (
+        SELECT id, row_number() OVER (ORDER BY id) AS n FROM outbox
+        WHERE seq IS NULL AND refused IS NULL ORDER BY id LIMIT 100)
     UPDATE outbox SET seq = %s + n FROM fresh WHERE outbox.id = fresh.id"""
 DUE = "SELECT item::text FROM outbox WHERE seq BETWEEN %s AND %s ORDER BY seq"
+SET_ASIDE = "UPDATE outbox SET seq = NULL, refused = %s WHERE seq = %s AND item::text = %s"
 
 port = sys.argv[1]
 out_of_step = f"the outbox and {port} are out of step: another bridge has taken over, or one side was restored"
@@ -28,6 +32,27 @@ database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING",
 writer = cluster.writer(port, "postgres")
 outcomes: list[tidelock.Outcome] = [*writer.kept_outcomes()]
 
+
+def put_all(items: list[str]) -> Iterator[tidelock.Outcome]:
+    """Raises at the first item that fails, after the outcomes of those before it."""
+    puts = []
+    try:
+        for item in items:
+            puts.append(writer.submit(tidelock.Payload.json(item)))
+    finally:
+        yield from (put.result() for put in puts)
+
+
+def set_aside(seq: int, item: str, reason: str) -> None:
+    """No put passes a rejected one, so the rows behind it can be numbered afresh."""
+    with database.transaction():
+        database.execute("SELECT FROM bridge WHERE port = %s FOR UPDATE", [port])
+        if database.execute(SET_ASIDE, [reason, seq, item]).rowcount == 0:
+            sys.exit(out_of_step)
+        database.execute("UPDATE outbox SET seq = NULL WHERE seq > %s", [seq])
+        database.execute("UPDATE bridge SET seq = %s WHERE port = %s", [seq - 1, port])
+
+
 while True:
     with database.transaction():
         [(last,)] = database.execute("SELECT seq FROM bridge WHERE port = %s FOR UPDATE", [port])
@@ -43,7 +68,14 @@ while True:
     due = list(database.execute(DUE, [writer.next_seq, last]))
     if writer.next_seq + len(due) != last + 1:
         sys.exit(out_of_step)
-    puts = [writer.submit(tidelock.Payload.json(item)) for (item,) in due]
-    outcomes = [put.result() for put in puts]
+    first, items, outcomes = writer.next_seq, [item for (item,) in due], []
+    try:
+        for outcome in put_all(items):
+            outcomes.append(outcome)
+    except tidelock.TidelockError as error:
+        if error.code not in (tidelock.Code.TOO_LARGE, tidelock.Code.BAD_REQUEST):
+            raise
+        set_aside(first + len(outcomes), items[len(outcomes)], error.message)
+        writer = cluster.writer(port, "postgres")
     if not due:
         time.sleep(0.1)

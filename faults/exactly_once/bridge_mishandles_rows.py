@@ -5,6 +5,7 @@
 --way ports: a second from_postgres.py, for another port, must not take the first one's rows.
 --way behind: one whose database is older than its port must not drop rows as put already.
 --way frozen: one that is frozen inside a transaction must not keep its successor out.
+--way rejected: rows that are too large or too deep must stay, and hold back no others.
 Without --way, all are tried."""
 
 import base64
@@ -86,7 +87,17 @@ def after_frozen(c: Cluster, queue: str) -> bool:
     return c.drain(f"{queue}/out")[0] == [1, 2, 3, 4, 5]
 
 
-WAYS = {"bytes": with_bytes, "ports": with_ports, "behind": from_behind, "frozen": after_frozen}
+def with_rejected(c: Cluster, queue: str) -> bool:
+    for number, item in enumerate(["to_json(repeat('x', 3000000))", "(repeat('[', 1001) || repeat(']', 1001))::json"]):
+        insert(2 * number + 1, 2 * number + 2)
+        sql(f"INSERT INTO outbox (item) VALUES ({item}), ({item})")
+    insert(5, 6)
+    writer = bridge(c, "from", f"{queue}/in")
+    until(lambda: writer.poll() is not None or not sql("SELECT 1 FROM outbox WHERE refused IS NULL"), 60)
+    return c.drain(f"{queue}/out")[0] == [*range(1, 7)] and len(sql("SELECT 1 FROM outbox")) == 4
+
+
+WAYS = dict(bytes=with_bytes, ports=with_ports, behind=from_behind, frozen=after_frozen, rejected=with_rejected)
 
 
 def case() -> Verdict:

@@ -3,6 +3,8 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortReader;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
+import dev.tidelock.client.TidelockException.Code;
 import java.util.Base64;
 
 /** IssueReceipts FROM TO: takes each item and puts one receipt for it, however often it is killed and run. */
@@ -27,7 +29,21 @@ public final class IssueReceipts {
                         ? '"' + Base64.getEncoder().encodeToString(value.toByteArray()) + '"'
                         : value.text();
                 String receipt = "{\"receipt\": " + taken.seq() + ", \"" + field + "\": " + item + "}";
-                if (writer.put(Payload.json(receipt)) instanceof Outcome.Refused refused) {
+                Outcome outcome;
+                try {
+                    outcome = writer.put(Payload.json(receipt));
+                } catch (TidelockException e) {
+                    if (e.code() != Code.TOO_LARGE && e.code() != Code.BAD_REQUEST) {
+                        throw e;
+                    }
+                    // The item is too large or too deep to be quoted. That has ended the writer.
+                    writer = cluster.writer(args[1], "receipts");
+                    if (writer.nextSeq() != taken.seq()) {
+                        throw e;
+                    }
+                    outcome = writer.put(Payload.json("{\"receipt\": " + taken.seq() + "}"));
+                }
+                if (outcome instanceof Outcome.Refused refused) {
                     System.err.println("no receipt for " + item + ": " + refused.reason());
                 }
             }

@@ -21,7 +21,16 @@ async def serve(source: str, target: str) -> None:
             field = "forBase64" if taken.item.opaque else "for"
             item = f'"{base64.b64encode(taken.item.data).decode()}"' if taken.item.opaque else taken.item.text()
             receipt = f'{{"receipt": {taken.seq}, "{field}": {item}}}'
-            outcome = await writer.put(tidelock.Payload.json(receipt))
+            try:
+                outcome = await writer.put(tidelock.Payload.json(receipt))
+            except tidelock.TidelockError as error:
+                if error.code not in (tidelock.Code.TOO_LARGE, tidelock.Code.BAD_REQUEST):
+                    raise
+                # The item is too large or too deep to be quoted. That has ended the writer, and left the number free.
+                writer = await cluster.writer(target, "receipts")
+                if writer.next_seq != taken.seq:
+                    raise
+                outcome = await writer.put({"receipt": taken.seq})
             if not isinstance(outcome, tidelock.Completed):
                 print(f"no receipt for {item}: {outcome.reason}", file=sys.stderr)
         reader.acknowledge(taken.seq)
