@@ -1,10 +1,12 @@
 package dev.tidelock.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +33,15 @@ class FormerNamesTest {
         assertThat(copy.pages()).isLessThanOrEqualTo(127);
         assertThat(keys(1).filter(copy::mayContain).count()).isEqualTo(KEYS);
         assertThat(keys(2).filter(copy::mayContain).count()).isLessThanOrEqualTo(mostClaimedWrongly);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void withoutMemoryForMorePagesItClaimsNoOtherKey() {
+        var names = new FormerNames();
+        keys(1).limit(3200).forEach(names::add);
+        long claimed = keys(2).filter(names::mayContain).count();
+        assertThatThrownBy(() -> assertThat(claimed).isZero()).isInstanceOf(AssertionError.class);
     }
 
     private static LongStream keys(int seed) {

@@ -1,0 +1,24 @@
+# Requests that no server can tell apart
+
+Each of these known issues has two runs in which the servers get the same input, and the promises demand different things.
+
+| Issue | In one run | In the other | Shown by |
+|---|---|---|---|
+| [A close at a stalled server](bugs/closed-put-fires-after-outage.md) | The client called its saved request off, so it must not fire. | It gave up on the silence and will repeat, so it must. | `closed_put_fires_after_outage --stalled forwarder` |
+| [A death in a failover](bugs/death-during-failover.md) | The client died after its server. | It is cut off, and its request has time left. | `death_during_failover` |
+| A late `resume` without a generation | It is a copy, and must do nothing. | The client restarted, and its requests must end. | `late_resume_ends_live_take` |
+| A proxy's reset | The proxy ended the connection, and the request must stay. | The client died with bytes unread, which resets it too. | |
+| A late copy of a waiting request | It is a copy, and the timeout runs on. | It is a repeat, whose timeout runs from its arrival. | |
+| An idle session of 0.2.0 | It reconnects to a name that was taken over, and must be turned away. | A session of 0.3.0 opens to share that name, and must be let in. | `TwinRunsTest` |
+| [A false 412](erased-names.md) | The name was erased, and this is a late copy. | It is new, and other erased names left the same bits. Finite memory has such pairs. | `FormerNamesTest` |
+
+## What was weighed
+
+| Idea | Verdict |
+|---|---|
+| After a doubtful close, or a failover, withdraw the request and [await](awaited-clients.md) its client | Nothing would fire late, and no `lossy` would drop. But the partner of a saved request would wait for a client that is away, where it is promised its step (`WaitingTest.aServerThatWakesToClosedSocketsWithdrawsNothing`). Not built. |
+| Give requests with a timeout a lease too | A `lossy` would lose the item of a reader that is cut off for 10 s. |
+| Count only an orderly close as the client's | Proxies close in order too, and a killed process may reset. |
+| Keep erased names exactly, on disk | It would end the false 412, since a disk is much larger. Each hit in the filter would wait for a read, and backups and changes would carry the names. Not built. |
+| A filter of their own for throwaway names, which are most of the erased | It would make a false 412 far rarer, and needs a new format. Not built. |
+| Probe more often behind 32 pipelined requests | The close is seen sooner, but never at once, and each probe is an interim response that the client must skip. |
