@@ -2,8 +2,10 @@
 """100,000 workers come, finish a job, and are killed with another in hand. None is turned away, though a port has at
 most 65,536 clients. Every job leaves once, and then no name or memory is left of them, also after a failover."""
 
+import time
+
 from harness import services
-from harness.cluster import Cluster, Verdict, finish, options, run, say, until
+from harness.cluster import Cluster, Verdict, finish, now, options, run, say, until
 
 BODY = '(in, work, result, out, failed) { jobs<"", "LEASE", 3, 1000000>(in, work, result, out, failed) }'
 CROWD = """
@@ -34,6 +36,8 @@ LAST = """
 def case() -> Verdict:
     args = options(workers=100_000, at_once=5_000)
     jobs = 2 * args.workers
+    # It outlasts the crowds. An attempt keeps it through the later change, so the killed workers' jobs wait that long.
+    lease = 30 + args.workers // 100
     with Cluster(faults=True) as c:
 
         def names() -> int:
@@ -43,7 +47,7 @@ def case() -> Verdict:
         def memory() -> int:
             return int(max(c.metric('memory_used_bytes{pool="queues"', server) for server in range(c.size)))
 
-        c.deploy("q", BODY.replace("LEASE", "1h"))
+        c.deploy("q", BODY.replace("LEASE", f"{lease}s"))
         c.cli("put", "q/in", feed="".join(f"{job}\n" for job in range(jobs))).check()
         for gone in range(0, args.workers, args.at_once):
             crowd = services.start(c, services.command(c, "java", CROWD), args.at_once, stderr=None)
@@ -51,9 +55,11 @@ def case() -> Verdict:
                 return False, f"workers got no jobs after {gone} had been killed"
             crowd.kill()
             say(f"{gone + args.at_once} have been killed; {memory()} bytes are in use")
+        killed_at = now()
         c.interrupt("kill", c.leader("q"), 0)
         c.await_health()
         c.try_deploy("q", BODY.replace("LEASE", "5s"), "--yes").check()
+        time.sleep(max(0, killed_at + lease - now()))
         last = services.start(c, services.command(c, "java", LAST))
         left = c.cli("take", "q/out", "--count", jobs, "--timeout", "30s").out.splitlines()
         finish(last)
