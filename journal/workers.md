@@ -47,7 +47,8 @@ That never acts before a ping is 150 ms overdue, and needs pings and a ticket th
 | The holder's rule alone | When a site is cut off, each of its workers would cost the job a try. So `WorkerWatch` stays. |
 | Include a client that takes one at a time | Take two runs: it gets a job, sends its next take, and then either waits, having given the job up, or freezes. The servers get the same bytes. Only an `unknown` would tell them apart, and in the first run that is the ordinary way to get a retry. |
 
-A reader of a copy of `work`, behind a `lossy`, counts as a holder too. The `lossy` waits for its repeat, and its stream is left alone.
+A named client's saved takes are left alone, since it may only read a copy of `work` behind a `lossy`. Withdrawing them and awaiting their repeat was built first. It broke the promise of how
+a saved request ends, and `SavedRequestOracle` failed (`polled 417`).
 
 Left: that one-at-a-time client costs a second try. A port on another shard hears of no expiry, which would need a new message, so it has only `WorkerWatch`.
 Behind a buffer, or after a failover, only a library's worker is found.

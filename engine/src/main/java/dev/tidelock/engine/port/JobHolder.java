@@ -24,15 +24,10 @@ record JobHolder(PortEnd port, int laneId, boolean askedAhead) implements Taker 
                 lane.withdraw(session, take);
             }
         }
-        if (!takes.isEmpty() && !EphemeralNames.isEphemeral(lane)) {
-            // It may only have read a copy of the job, behind a lossy.
-            port.awaited.await(lane, takes.getLast().seq);
-        }
     }
 
-    /** A client that takes one at a time has given the job up, or has moved on. */
+    /** A client that takes one at a time has given the job up, or has moved on. One whose takes are saved may only have read a copy. */
     private boolean isSuspect(ClientLane lane) {
-        return EphemeralNames.isEphemeral(lane)
-                || ((askedAhead || lane.waiting.count() > 1) && !(port.savesRequests() && lane.hasStream()));
+        return EphemeralNames.isEphemeral(lane) || ((askedAhead || lane.waiting.count() > 1) && !port.savesRequests());
     }
 }
