@@ -5,7 +5,7 @@ Release 0.4.0 admitted these. Each got a second look. Unless a run is named, the
 ## Two of a shard's disks are emptied or rolled back
 
 Take copies a, b and c. In one history c is cut off, a and b acknowledge a put, and both disks go back block by block to before it. In the other, c is cut off, no put comes, and a and b restart.
-Every server ends in the same state. The second must serve, so the first does. Only a third saver of each step would part them, and then one absent server stops the shard.
+Every server ends in the same state. The second must serve, so the first does (`two_disks_roll_back_unnoticed`). Only a third saver of each step would part them, and then one absent server stops the shard.
 
 A client does know better, but may never return. If the server that knows is only out of reach, the same holds for those in reach.
 
@@ -30,18 +30,23 @@ Copies that were given up, and start again with their folders, were tried with a
 | Paused for 1.8 s of every 1.9 s | 387 of 387 |
 | Paused throughout (`--alone`) | 396 of 396 |
 
-To those three servers, the last row is a restart of a site that is cut off, in which such a shard must serve (`StartCheckTest.aShardThatStaysAtItsSiteRestartsWithoutTheCatalog`).
-Making it wait for the catalog, as other shards do, would withdraw that. A site that was only cut off, and never restarted, would still serve. So the case is open.
+Making the site wait was weighed again. No server at the site can tell these two runs apart, since their disks are the same and they hear nothing from outside:
+
+1. Its three servers are killed. They start again while the others are out of reach, and a client puts (`--alone --control`).
+2. The same, but `recover` has given them up meanwhile (`--alone`).
+
+In the first, the step is enabled entirely within reachable parts, so it must complete in bounded time. It does, and all 606 puts of one run came. So the put completes in the second too, and a wait would break the promise of progress.
+A site that was only cut off, and never restarted, gives the same pair. `recover` therefore demands that those servers never start again with their data, and the case stays open.
 
 ## An earlier catalog gives out a forgotten shard's id
 
-This takes a rollback of the catalog that nobody in reach notices, so the catalog cannot know to skip anything. It could skip ids at random after every restart of all its copies.
-That was not built: a step id has 16 bits for the shard, so a few dozen restarts would use them up at odds of one in a thousand. The true copies' views stop the catalog when they return. What `recover` then keeps was not run.
+It was run, lost 3 of 3 items, and is [fixed](bugs/forgotten-shard-gets-namesake.md) unless the rollback went unnoticed and both shards were used.
+Skipping ids at random after every restart of all the catalog's copies would end that too, at odds of about one in 10,000. It was not built, since most healthy clusters would then get such ids.
+Nor was a random mark for each shard. It would tell the two apart, but one would still have to give up the id, which its parts' routes contain.
 
 ## `recover` of the catalog during a change
 
-Views have no definitions, so a catalog that has lost two disks may lack the one that says where the clients' latest state goes. A fix is possible: each new part has its ports, so the state could be passed on by their names. It was not built.
-If both histories changed one connector, neither is the later one, and one must lose.
+[Fixed](bugs/recovered-change-loses-clients.md). If both histories changed one connector, neither is the later one, and one must lose.
 
 ## Data of releases before 0.4.0
 
@@ -52,7 +57,16 @@ If both histories changed one connector, neither is the later one, and one must 
 ## Two intact copies wait for the third
 
 [The pairs of histories](two-copies-serve.md#what-is-left) for a planned stop, a lost witness and two crashes in turn were read again by a model that had not written them, which found no gap.
-Two processes that crash at the same moment [could be served](bugs/crash-while-third-away.md), and that is still not built.
+Two processes that crash at the same moment [could be served](bugs/crash-while-third-away.md). A design for it now holds in the model, and is still not built.
+
+## Waits, and a sole seed
+
+No fix was built for the last three, and only the seed was run.
+
+- **Two empty disks beside one from before a change of members** [now stop their shard](bugs/old-log-waits-for-former-member.md).
+- **A leader and a server that has just left both die** before most members have logged the change. The one that left may hold a vote that a restarted copy has forgotten, and its silence does not say. So the shard waits for either, or for `recover`.
+- **A put-back server that restarts while the third is away** waits for the catalog only as any restarted shard does. `StartCheck` has replaced the notes of service.
+- **A sole seed that lost its disk.** A first start, and one after that loss with the old servers down, have the same empty folders, command lines and silence. The first must found a cluster and answer 404, so the second does (`emptied_seed_founds_again --alone`).
 
 ## Suspicions that did not show
 
@@ -72,3 +86,5 @@ A model that wrote none of this agreed on two rolled-back disks, an item with a 
 - A random mark for each shard was not considered for a forgotten shard's id.
 - A fork without marks need only be detected to stop its shard.
 - For a catalog that is recovered in a change, and for two crashes at once, fixes are left to try.
+
+The fixes for the catalog, the model of two crashes, and the pairs of runs for a given-up site and a sole seed came after that check, and have had none. Forks without marks are still not detected.

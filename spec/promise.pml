@@ -23,7 +23,13 @@
 #define HOLDER_FREES  10  /* a copy that has lost both holders stays bound, so they must not fail together */
 #define PARTNER_TOO   11  /* a start needs the partner's word as well as the witness's, so not both of the pair may crash */
 #define FORGETS       12  /* a partner that has crashed does not take up what its machine remembers */
+#define START_MARK    13  /* with -DRECALLS=1, it does, if its disk has the mark of the start that left that memory */
+#define UNTIL_LED     14  /* and it drops that again once it follows a leader */
 
+/* RECALLS is a design that is not built. It is not asked to be safe while both disks of the pair are old. */
+#ifndef RECALLS
+#define RECALLS 0
+#endif
 #ifndef OWN
 #define OWN 0
 #endif
@@ -54,6 +60,7 @@ byte kept;
 bool thirdHolds;
 bool elsewhere;
 byte leftBehind;
+bool markedSince, partnerIsOld;
 
 #define reaches(holder) (holder == PARTNER || !elsewhere)
 
@@ -97,7 +104,7 @@ end:
        :: has(START_VOIDS) -> held[PARTNER] = (held[PARTNER] == kept -> kept : 0); ticket[PARTNER]++
        :: else
        fi;
-       assert(floor >= acknowledged || partnerKnows >= acknowledged);
+       assert(floor >= acknowledged || partnerKnows >= acknowledged || partnerIsOld);
        if
        :: OWN && !elsewhere ->
             thirdHolds = false; held[WITNESS] = (held[WITNESS] == kept -> kept : 0); lodging[WITNESS] = 0
@@ -119,7 +126,15 @@ end:
   :: d_step { ticket[me] < TICKETS -> clear(me) }
 
   /* The partner goes on from another machine, and later from the first again. */
-  :: d_step { me == PARTNER && MOVES && !has(FORGETS) && ticket[me] < TICKETS -> leftBehind = held[me]; clear(me) }
-  :: d_step { me == PARTNER && leftBehind != 0 && witnessed[leftBehind] -> held[me] = leftBehind; leftBehind = 0 }
+  :: d_step { me == PARTNER && MOVES && (RECALLS || !has(FORGETS)) && ticket[me] < TICKETS ->
+       leftBehind = held[me]; markedSince = RECALLS && has(START_MARK); clear(me) }
+  :: d_step { me == PARTNER && leftBehind != 0 && witnessed[leftBehind] && !markedSince ->
+       held[me] = leftBehind; leftBehind = 0 }
+
+  /* It comes back with the old folder that it left there, and catches up. From then on the copy's disk may be the old one. */
+  :: d_step { me == PARTNER && leftBehind != 0 && witnessed[leftBehind] && markedSince ->
+       held[me] = leftBehind; leftBehind = 0; partnerIsOld = true }
+  :: d_step { me == PARTNER && partnerIsOld && !asked ->
+       partnerIsOld = false; held[me] = (has(UNTIL_LED) -> 0 : held[me]) }
   od
 }

@@ -3,7 +3,7 @@
 
 A `durability: site` queue's site is lost, and `recover --all` starts the queue elsewhere. The site's servers then start
 again with their folders. A put that they acknowledge must come out of the queue. With `--alone`, all other servers are
-paused meanwhile."""
+paused meanwhile. With `--control` nobody runs `recover`, and the site must serve."""
 
 import os
 import signal
@@ -17,7 +17,7 @@ NEAR, FAR = (0, 1, 2), (3, 4, 5)
 
 
 def case() -> Verdict:
-    args = options(alone=False)
+    args = options(alone=False, control=False)
     with ByHand(heap="256m") as c:
 
         def launch(*servers: int) -> None:
@@ -41,7 +41,8 @@ def case() -> Verdict:
         c.deploy("q", QUEUE, '[{nodes: "*", site: d, durability: site}]')
         for server in FAR:
             c.stop(server, "kill")
-        say(c.cli("recover", "--all", "--yes").check().out)
+        if not args.control:
+            say(c.cli("recover", "--all", "--yes").check().out)
         signal_others(signal.SIGSTOP)
         launch(*FAR)
         end = now() + 25
@@ -49,7 +50,8 @@ def case() -> Verdict:
         acknowledged = {name for writer in writers for name in writer.result()}
         signal_others(signal.SIGCONT)
         lost = acknowledged - set(c.drain("q/out", patience=10)[0])
-    return not lost, f"{len(lost)} of {len(acknowledged)} acknowledged puts never came"
+    right = not lost and (bool(acknowledged) or not args.control)
+    return right, f"{len(lost)} of {len(acknowledged)} acknowledged puts never came"
 
 
 if __name__ == "__main__":

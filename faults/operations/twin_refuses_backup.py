@@ -3,14 +3,14 @@
 Backups: "into a cluster of any size").
 
 The cluster has 12,000 queues, which is four fifths of what its heaps admit, and 120 of them hold 8,000 numbers each.
-With `--control` they hold 1,000. With `--late` they hold 12,000, and the other queues are deployed afterwards.
+With `--control` they hold 1,000.
 """
 
 from harness.backup_load import complete
 from harness.cluster import Cluster, Verdict, background, options, run
 
-OPTIONS = options(control=False, late=False, queues=12_000, heap="512m")
-ITEMS = 1000 if OPTIONS.control else 12_000 if OPTIONS.late else 8000
+OPTIONS = options(control=False, queues=12_000, heap="512m")
+ITEMS = 1000 if OPTIONS.control else 8000
 WIDE = "<n:int>(in[1..n], out[1..n]) { for i = 1..n { fifo<1000000>(in[i], out[i]) } }"
 
 
@@ -27,19 +27,13 @@ def fill(cluster: Cluster, name: str) -> None:
             )
 
 
-def deploy(cluster: Cluster, name: str, queues: int) -> None:
-    for server in range(3):
-        size = f"n={queues // 3}"
-        cluster.try_deploy(f"{name}{server}", WIDE, "--param", size, rules=cluster.site_of(server)).check()
-
-
 def case() -> Verdict:
     with Cluster(heap=OPTIONS.heap) as source:
-        deploy(source, "wide", 120 if OPTIONS.late else OPTIONS.queues)
+        for server in range(3):
+            size = f"n={OPTIONS.queues // 3}"
+            source.try_deploy(f"wide{server}", WIDE, "--param", size, rules=source.site_of(server)).check()
         for filled in [background(lambda server=server: fill(source, f"wide{server}")) for server in range(3)]:
             filled.result()
-        if OPTIONS.late:
-            deploy(source, "late", OPTIONS.queues)
         source.await_health()
         source.cli("backup", folder := source.root / "backups").check()
         source.cli("backup", folder, "--verify").check()

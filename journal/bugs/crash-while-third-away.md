@@ -54,3 +54,12 @@ were worked through, and none was built:
 With `MOVES=0` the first holds, so only a change of machine stands in the way, and safety does not rule out every design. A mark on the partner's disk at each of its starts would close the second history. With four servers, each
 copy would also need two promises at once, since it gives up the one that another server witnesses when its partner dies. That was not built. Promises would then outlive a restore of both folders, and there was no time to
 test that against `recover` and restores.
+
+A later attempt put that mark into the model (`RECALLS=1`). The mark alone is not enough: a partner that returns with the old folder that it left has the matching mark, recalls a dead promise, catches up, and vouches later when the
+other disk is the old one (`UNTIL_LED`). If it also drops a recalled promise once it follows a leader, the model holds, unless both disks are old at once. The servers' side is still not built. It needs:
+
+- The mark, saved at each start before the copy answers, and only at level 2, since release 0.4.0 starts without leaving one.
+- `Custody` in the machine's memory, and a copy that keeps its promise when its partner dies, if its own machine is the witness.
+- Copies that change machines in the Raft simulator, or no seed tests the mark.
+
+That would serve three servers. The script's default has four, and is the second history above.

@@ -25,6 +25,10 @@ final class Renumbering {
     private int engines;
     private long unrecordedFork;
 
+    static double anyShare() {
+        return ThreadLocalRandom.current().nextDouble(LEAST_SHARE, GREATEST_SHARE);
+    }
+
     synchronized void noteNewEngine() {
         engines++;
     }
@@ -45,7 +49,7 @@ final class Renumbering {
         var skip = new Skip(engines, fork);
         if (!skip.equals(last)) {
             last = skip;
-            double share = ThreadLocalRandom.current().nextDouble(LEAST_SHARE, GREATEST_SHARE);
+            double share = anyShare();
             leader.submit(0, engine -> engine.admin().skipStepIds(share));
         }
         // A shard that was never used stays so.

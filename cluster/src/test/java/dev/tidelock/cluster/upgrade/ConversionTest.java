@@ -137,6 +137,28 @@ public class ConversionTest {
                 .hasMessageContainingAll("its definition was lost", "undeploy --force");
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void anItemWithTheBytesOfATokenThatHasLeftCountsAsAnItem() {
+        List<String> withItems = stranded(
+                "main(out) { fifofull<0>(s, t) %s(t, old) fifo<9>(old, out) }".formatted(PASS), "old->out", 1, "0");
+
+        assertThatThrownBy(() -> assertThat(withItems).contains("old->out")).isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void anItemThatAnInstalledPartHasGotIsGivenToNoOther() {
+        Definition queues = Bequest.define(
+                "main(a, b, c, d) { fifo<9>(a, b) fifo<9>(c, d) }", at("a", "a"), at("b", "a"), at("*", "b"));
+        int installed = requireNonNull(queues.buffers().get("c->d")).readerShard();
+        List<Stock> found = List.of(new Stock(End.Kind.POP, "c->d", 1, 0, 0));
+        Map<String, String> places =
+                finish(queues, "a->b", queues, change -> change.successors(Set.of(installed), found));
+
+        assertThatThrownBy(() -> assertThat(places).isEmpty()).isInstanceOf(AssertionError.class);
+    }
+
     /** Shards that hold nothing, and take no order that would change that. */
     private record Looking(List<Orders.Held> parts) implements Shards {
         @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,15 @@ class ForksTest {
     @Test
     void aBackupBesideACopyThatHasYetToFollowTheUpgradeStops() {
         assertStops(of(upgraded(INTACT), unmarked(2, 10, INTACT), unmarked(2, 10, PUT_BACK)));
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void anUnmarkedForkThatEndsWhereTheOthersDoIsNoticed() {
+        Answer fork = unmarked(2, 10, INTACT);
+        Forks forks = of(fork, unmarked(2, 10, INTACT), unmarked(2, 10, INTACT));
+
+        assertThatThrownBy(() -> assertThat(forks.exist()).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     @Test
