@@ -36,6 +36,7 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 
 - If the way to one of a server's two addresses dies, a connection that has sent large values, or a Python reader's, needs the full 10 s to move to the other.
   Moving after 1 or 2 s was tried and undone: a slow item was then fetched twice (`test_a_slow_item_is_fetched_once`).
+  Moving only writers after 1 s was tried too, in Python: `dead_way_delays_put` fell from 10.4 to 1.4 s, but at 20 KB a second a put began again after a third of its bytes.
   The server could say whether it still hears the old connection. That was not built: it needs a field and a registry for that one case.
 - A proxy that speaks HTTP/2 can keep a connection alive while one stream's way on is dead: by other streams' traffic, or by answering Python's keepalive. If that server still leads, the proxy's own timeout ends the wait.
 - Requests that have partly arrived still count against the server's network buffers. Past that limit, those go that have moved least lately.

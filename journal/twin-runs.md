@@ -16,6 +16,7 @@ Each of these known issues has two runs in which the servers get the same input,
 
 | Idea | Verdict |
 |---|---|
+| Let a close count at a server that stood still | Tried. `--stalled forwarder` then passes, and both cases of the test below fail, since a pause withdraws saved requests. |
 | After a doubtful close, or a failover, withdraw the request and [await](awaited-clients.md) its client | Nothing would fire late, and no `lossy` would drop. But the partner of a saved request would wait for a client that is away, where it is promised its step (`WaitingTest.aServerThatWakesToClosedSocketsWithdrawsNothing`). Not built. |
 | Give requests with a timeout a lease too | A `lossy` would lose the item of a reader that is cut off for 10 s. |
 | Count only an orderly close as the client's | Proxies close in order too, and a killed process may reset. |
