@@ -275,3 +275,12 @@ Four fixes changed what is promised: a letter can stay after an unsafe change, a
 
 In `KeyedTest.leasesRunOutAndAreExtendedAndRetriesWait`, a worker let a lease end and got the job again with a take that it had sent before. That is [the silent worker's bug](workers.md#a-silent-worker).
 It now repeats what is answered `unknown`. Its times and assertions are the same. Nobody else has checked this change.
+
+## True refusals that the oracle rejected
+
+| Test | Change |
+|---|---|
+| `RefusalOracle` | It read buffers and cells after each record, and so missed a rival that came and went within one (mixed seed 1300509). It now reads them after each effect. |
+| `RefusalOracle` | It took a buffer that `max-bytes` had closed for a full one, and so wanted a `lossy` to lose the put (mixed seed 2001371). Such a buffer is now in no step, and no reason. |
+
+Nobody else has checked these changes.

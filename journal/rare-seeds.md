@@ -107,7 +107,7 @@ Two of the ten were no fault of the engine: a steady load outran a disk with a c
 Seeds 1,001,000 to 1,017,899 all passed, and the checker decided 99.6% of their histories. One core runs about 1,000 a minute.
 Later, with refusals checked too, three of 1,300,000 to 1,302,499 and 1,400,000 to 1,401,799 failed. None of them has limits.
 
-| Seed | What the simulator reported |
-|---|---|
-| 1300509 | A put was refused for its timeout, though it had a step. |
-| 1301749, 1302329 | A saved request left the log, though nothing had withdrawn it. |
+| Seed | What the simulator reported | Cause |
+|---|---|---|
+| 1300509 | A put was refused for its timeout, though it had a step. | The oracle. After the timeout a buffer had an item for the high input, which ruled the put out. One record had both its push and its pop, so the oracle never saw it. |
+| 1301749, 1302329 | A saved request left the log, though nothing had withdrawn it. | [The end of a job's lease](bugs/lease-of-job-ends-saved-takes.md) |

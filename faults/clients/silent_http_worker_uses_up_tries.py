@@ -3,7 +3,8 @@
 
 A worker has three takes waiting and falls silent. The one job then must wait for another worker, as its second attempt.
 With `--way far`, `work` is on another shard than the buffer.
-With `--way later`, the worker sends one take at a time, and falls silent after its second."""
+With `--way later`, the worker sends one take at a time, and falls silent after its second.
+With `--way saved`, a lossy leads to `work` too, so takes are saved there."""
 
 import time
 
@@ -13,13 +14,14 @@ from harness.open_requests import Sent
 BODY = """(in, work, result, out, failed) {
   jobs<"", "500ms", 3, 10>(in, leased, result, out, failed) transformer<"[value.attempt]">(leased, work)
 }"""
+SAVED = BODY.replace("(in, work,", "(in, news, work,").replace("\n}", " lossy(news, work)\n}")
 FAR = '[{nodes: "work", site: b}, {nodes: "*", site: a}]'
 
 
 def case() -> Verdict:
-    way = options(way=("ahead", "far", "later")).way
+    way = options(way=("ahead", "far", "later", "saved")).way
     with Cluster(heap="512m") as c:
-        c.deploy("j", BODY, FAR if way == "far" else "")
+        c.deploy("j", SAVED if way == "saved" else BODY, FAR if way == "far" else "")
 
         def take(seq: int) -> Sent:
             return Sent(c, seq - 1, "take", "j/work", "silent", seq=seq, timeoutMs=60_000)

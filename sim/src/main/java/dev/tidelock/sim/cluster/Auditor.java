@@ -81,7 +81,7 @@ final class Auditor {
         return owner(part.part().shard(), part.part().deployment()).orElse(null) == part;
     }
 
-    void apply(int shard, ByteString record) {
+    void apply(int shard, ByteString record, Runnable afterEachEffect) {
         Store store = saved(shard);
         List<PartStore> left = store.parts().stream()
                 .filter(part -> part.stage() == Stage.LEFT)
@@ -108,6 +108,7 @@ final class Auditor {
                 }
             }
             store.apply(effect);
+            afterEachEffect.run();
         });
         store.parts().forEach(this::checkSplitBuffers);
     }

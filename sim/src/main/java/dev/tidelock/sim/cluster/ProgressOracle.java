@@ -240,7 +240,7 @@ final class ProgressOracle {
         }
 
         /** Which buffers stay open at a limit is left to {@code TinyLimitsTest}. */
-        private boolean mayBeLimited(int index) {
+        boolean mayBeLimited(int index) {
             return ends.get(index).end().kind() == End.Kind.PUSH && world.limiter.isReached();
         }
 

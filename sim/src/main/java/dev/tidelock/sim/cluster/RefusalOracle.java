@@ -8,7 +8,6 @@ import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
-import dev.tidelock.sim.cluster.ProgressOracle.Head;
 import dev.tidelock.sim.cluster.RegionReference.Supply;
 import dev.tidelock.verify.Call;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,9 +94,18 @@ final class RefusalOracle {
             }
         }
         watches.removeIf(watch -> !unsettled.contains(watch.ask) && !watch.isRefused());
+        showWatches(Watch::look);
+    }
+
+    /** To be called after each effect, since an item, a place or a content can come and go within one record. */
+    void noteSupplies() {
+        showWatches(Watch::noteSupplies);
+    }
+
+    private void showWatches(BiConsumer<Watch, ProgressOracle.State> look) {
         if (!watches.isEmpty()) {
             List<ProgressOracle.State> states = states();
-            watches.forEach(watch -> watch.look(states.get(watch.group)));
+            watches.forEach(watch -> look.accept(watch, states.get(watch.group)));
         }
     }
 
@@ -151,13 +160,28 @@ final class RefusalOracle {
             return ask.settledNanos != NEVER && outcome != null && Ledger.TIMEOUT.equals(outcome.refusal());
         }
 
+        void noteSupplies(ProgressOracle.State state) {
+            for (int end = 0; end < state.ends.size(); end++) {
+                End definition = state.ends.get(end).end();
+                if (definition.kind() == End.Kind.CELL) {
+                    note(end, state.cell(end) != null, state.cell(end));
+                } else if (isBuffer(definition)) {
+                    state.heads(end).forEach(head -> note(head.end(), true, head.value()));
+                }
+            }
+        }
+
+        private static boolean isBuffer(End end) {
+            return !end.kind().port() && end.node() != End.NO_NODE;
+        }
+
         void look(ProgressOracle.State state) {
+            noteSupplies(state);
             for (int end = 0; end < state.ends.size(); end++) {
                 End definition = state.ends.get(end).end();
                 if (definition.kind() == End.Kind.CELL) {
                     hasBusyCell |= !state.ready(end);
-                    note(end, state.cell(end) != null, state.cell(end));
-                } else if (!definition.kind().port() && definition.node() != End.NO_NODE) {
+                } else if (isBuffer(definition)) {
                     lookAtBuffer(state, end);
                 }
             }
@@ -178,16 +202,20 @@ final class RefusalOracle {
 
         private void lookAtBuffer(ProgressOracle.State state, int end) {
             long limit = limits.merge(end, state.limit(end), Math::min);
-            List<Head> heads = state.heads(end);
-            heads.forEach(head -> note(end, true, head.value()));
             if (!state.certain(end) || state.position(end) >= limit) {
                 note(end, false, null);
+            }
+            if (state.mayBeLimited(end)) {
+                line(end).add(Optional.of(new Supply(end, null, true)));
             }
         }
 
         private void note(int end, boolean isThere, @Nullable Value value) {
-            seen.computeIfAbsent(end, _ -> new LinkedHashSet<>())
-                    .add(isThere ? Optional.of(new Supply(end, value)) : Optional.empty());
+            line(end).add(isThere ? Optional.of(new Supply(end, value)) : Optional.empty());
+        }
+
+        private Set<Optional<Supply>> line(int end) {
+            return seen.computeIfAbsent(end, _ -> new LinkedHashSet<>());
         }
 
         private void judge(Region region) {

@@ -24,8 +24,12 @@ final class RegionReference {
     /** The reference's cost is exponential. */
     private static final int MOST_PARTS = 16;
 
-    /** An item, a cell's content, or, with no value, a place. */
-    record Supply(int end, @Nullable Value value) {}
+    /** An item, a cell's content, or, with no value, a place. A closed one is in no step, and its buffer is no reason either. */
+    record Supply(int end, @Nullable Value value, boolean isClosed) {
+        Supply(int end, @Nullable Value value) {
+            this(end, value, false);
+        }
+    }
 
     private record Question(Supply request, Set<Supply> others) {}
 
@@ -77,15 +81,20 @@ final class RegionReference {
             Request asked = new Request("" + request.end(), "asked", request.value());
             List<Request> pending = new ArrayList<>(List.of(asked));
             Map<State.Cell, Value> contents = new HashMap<>();
+            List<Request> closed = new ArrayList<>();
             for (Supply other : others) {
                 if (cells.containsKey(other.end())) {
                     contents.put(cells.get(other.end()), requireNonNull(other.value()));
                 } else {
                     pending.add(new Request("" + other.end(), "" + pending.size(), other.value()));
+                    if (other.isClosed()) {
+                        closed.add(pending.getLast());
+                    }
                 }
             }
             return reference.steps(new State(Map.of(), contents), pending).stream()
-                    .anyMatch(step -> step.served().containsKey(asked));
+                    .anyMatch(step ->
+                            step.served().containsKey(asked) && closed.stream().noneMatch(step.served()::containsKey));
         });
     }
 

@@ -77,7 +77,7 @@ final class Shard {
     }
 
     private void inspect(ByteString record) {
-        world.auditor.apply(id, record);
+        world.auditor.apply(id, record, world.refusalOracle::noteSupplies);
         world.savedRequestOracle.review();
         world.refusalOracle.review();
         witness.add(record);

@@ -93,6 +93,23 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1301749, 1302329})
+    void savedTakesOutliveTheLeaseOfAJob(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
+    @Test
+    void aRivalCountsThatCameAndWentWithinOneRecord() {
+        assertThat(Seeds.run(Simulation::runMixed, 1300509, 1).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2001371, 2001506, 2003906, 2005646, 2008891})
+    void aPutIsRefusedAndNotLostBeforeABufferThatALimitHasClosed(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
     @Test
     void aPutKeepsItsTurnWhenItsPartnerIsSetAside() {
         assertThat(Seeds.run(Simulation::runMixed, 21558, 1).failures()).isEmpty();
