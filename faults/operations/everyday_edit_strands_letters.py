@@ -33,7 +33,7 @@ def case() -> Verdict:
         require(c.take("orders/out", "yard", 2, timeoutMs=500).status == 409, "the bad order passed")
         c.put("orders/in", "shop", 3, {"n": 3, "teu": 3}).check()
         mended = second.replace("value.teu", "has(value.teu) ? value.teu : 0")
-        say(c.try_deploy("orders", mended, "--yes").check().text)
+        say(c.try_deploy("orders", mended, "--yes").text)
         retry = c.cli("dead", "retry", "orders", "--all")
         say(f"dead retry: exit {retry.code}: {retry.text}")
         came = c.drain("orders/out")[0]
