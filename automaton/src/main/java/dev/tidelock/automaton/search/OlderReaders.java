@@ -66,7 +66,9 @@ final class OlderReaders {
         boolean serves = false;
         if (probe.solve() && probe.colouring.mode[seed] == Colouring.IDLE) {
             for (int i = 0; i < wires.size(); i++) {
-                serves |= probe.colouring.mode[circuit.atomOf[wires.get(i)]] == wires.get(i);
+                int wire = wires.get(i);
+                serves |= probe.colouring.mode[circuit.atomOf[wire]] == wire
+                        && outlets.divertedSince(probe.colouring, wire) < ages.since(seed);
             }
         }
         probe.reset();

@@ -46,6 +46,12 @@ final class OldestSinks {
         return since[node];
     }
 
+    /** For a node that has sinks. */
+    int behind(int node) {
+        long _ = since(node);
+        return sinks[node];
+    }
+
     /** Takes in a change of an end, and tells of each output wire behind which it is now the oldest. */
     void changed(int end, IntConsumer older) {
         if (circuit.kind[end] == Kind.SINK && circuit.firstWire[end] < circuit.firstWire[end + 1]) {

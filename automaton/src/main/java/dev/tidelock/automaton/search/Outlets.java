@@ -17,7 +17,7 @@ final class Outlets {
     /**
      * Some terminals that must be ready for a wire to flow, and some sinks that its item may reach.
      *
-     * @param floors for each sink, the age that it has counted with since the wire passed it over
+     * @param floors for each sink, the age that it has counted with since the wire lost an item
      * @param hasMore whether the walk may have left sinks out, so that {@link OldestSinks} answers for them all
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -33,6 +33,16 @@ final class Outlets {
     private final long[] servedSince;
     private final long[] servedSerial;
     private final IntSet walked;
+    private final Reach reach;
+
+    /** By wire, the age that it counts with for the present item, if that is younger than its own. */
+    private final long[] deferredSince;
+
+    private final IntList deferred = new IntList();
+
+    /** The last candidate's outputs whose item misses their oldest sink, and reaches another. */
+    private final IntSet diverted;
+
     private final IntConsumer refreshIfListed = this::refreshIfListed;
     private @Nullable OldestSinks oldestSinks;
     private boolean walkWasCutShort;
@@ -48,6 +58,10 @@ final class Outlets {
         servedSince = new long[circuit.wires];
         servedSerial = new long[circuit.wires];
         walked = new IntSet(circuit.nodes);
+        reach = new Reach(circuit, ages);
+        deferredSince = new long[circuit.wires];
+        diverted = new IntSet(circuit.wires);
+        Arrays.fill(deferredSince, Long.MIN_VALUE);
         Arrays.fill(servedSince, Long.MIN_VALUE);
         Arrays.setAll(servedSerial, wire -> wire - circuit.wires);
     }
@@ -95,26 +109,73 @@ final class Outlets {
     }
 
     /**
-     * The sinks that the item reached move on by their own clocks, and younger ones keep their places. One that it passed
-     * over, as a filter would, goes to the back, or the output would be preferred for its sake for ever.
+     * A sink that the item misses lends its output no age. Returns whether one of the candidate's outputs has so lost its turn. It has the
+     * age of the sinks that are reached until {@link #endDeferrals}. The last router is judged first, since it decides which those are.
+     */
+    boolean defer(Colouring candidate) {
+        diverted.clear();
+        for (int change = candidate.changes() - 1; change >= 0; change--) {
+            int router = candidate.drawnIn(change);
+            if (router == Circuit.NONE || circuit.kind[router] != Kind.ROUTER) {
+                continue;
+            }
+            int wire = candidate.mode[router];
+            long since = divertedSince(candidate, wire);
+            if (since == Long.MIN_VALUE) {
+                continue;
+            }
+            diverted.add(wire);
+            if (since > since(wire)) {
+                deferredSince[wire] = since;
+                deferred.add(wire);
+                refresh(wire);
+                if (first(router) != wire) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    void endDeferrals() {
+        while (!deferred.isEmpty()) {
+            int wire = deferred.removeLast();
+            deferredSince[wire] = Long.MIN_VALUE;
+            refresh(wire);
+        }
+    }
+
+    /** The age of the sinks that the output's item reaches, if it has any and may miss an older one. Otherwise the least. */
+    long divertedSince(Colouring candidate, int wire) {
+        long since = missesSink(candidate, wire) ? reach.since(candidate, wire) : Ages.NEVER;
+        return since == Ages.NEVER ? Long.MIN_VALUE : since;
+    }
+
+    private boolean missesSink(Colouring candidate, int wire) {
+        Outlook outlook = outlook(wire);
+        for (int sink : outlook.sinks()) {
+            if (candidate.mode[sink] == Colouring.IDLE) {
+                return true;
+            }
+        }
+        return outlook.hasMore() && candidate.mode[oldestSinks().behind(circuit.nodeOf[wire])] == Colouring.IDLE;
+    }
+
+    /**
+     * The sinks that the item reached move on by their own clocks, and the others keep their places. If it reached none, they
+     * go to the back, or the output would lose every item for their sake.
      */
     void served(int wire, IntSet usedEnds) {
         Outlook outlook = outlook(wire);
         int[] sinks = outlook.sinks();
-        long reachedSince = Ages.NEVER;
-        for (int sink : sinks) {
-            if (usedEnds.contains(sink)) {
-                reachedSince = Math.min(reachedSince, ages.since(sink));
-            }
-        }
         for (int i = 0; i < sinks.length; i++) {
             if (usedEnds.contains(sinks[i])) {
                 outlook.floors()[i] = Long.MIN_VALUE;
-            } else if (ages.since(sinks[i]) <= reachedSince) {
+            } else if (!diverted.contains(wire)) {
                 outlook.floors()[i] = ages.latest();
             }
         }
-        if (outlook.hasMore()) {
+        if (outlook.hasMore() && !diverted.contains(wire)) {
             oldestSinks().served(circuit.nodeOf[wire], usedEnds);
         }
         servedSince[wire] = ages.latest();
@@ -139,7 +200,7 @@ final class Outlets {
             since = Math.min(since, Math.max(ages.since(sinks[i]), outlook.floors()[i]));
         }
         // What has no clock takes its turn.
-        return hasSinks(wire) ? since : servedSince[wire];
+        return hasSinks(wire) ? Math.max(since, deferredSince[wire]) : servedSince[wire];
     }
 
     private OldestSinks oldestSinks() {

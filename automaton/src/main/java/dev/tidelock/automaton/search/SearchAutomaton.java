@@ -315,6 +315,16 @@ final class SearchAutomaton implements Automaton {
     }
 
     private boolean searchFrom(int seed, Leniency leniency, Step step, boolean givesWay) {
+        try {
+            return chooseCandidate(seed, leniency, step, givesWay);
+        } finally {
+            if (outlets != null) {
+                outlets.endDeferrals();
+            }
+        }
+    }
+
+    private boolean chooseCandidate(int seed, Leniency leniency, Step step, boolean givesWay) {
         Colouring candidate = search.colouring;
         int objections = 0;
         int doubts = 0;
@@ -330,7 +340,13 @@ final class SearchAutomaton implements Automaton {
             }
             int owed = givesWay ? olderReaders().sourceOwed(candidate, seed) : Circuit.NONE;
             if (owed != Circuit.NONE) {
+                Objects.requireNonNull(outlets).endDeferrals();
                 return searchFrom(owed, leniency, step, false) || searchFrom(seed, leniency, step, false);
+            }
+            if (outlets != null && candidate.failure == null && outlets.defer(candidate)) {
+                search.reset();
+                search.seed(seed);
+                continue;
             }
             // To describe a failure counts against its items, so that waits until its step is known to be allowed.
             boolean judgedFirst = judge != null && candidate.failure != null;

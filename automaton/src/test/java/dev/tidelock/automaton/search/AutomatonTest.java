@@ -93,6 +93,22 @@ class AutomatonTest {
     }
 
     @Test
+    void aReaderThatAnItemMissesLendsNoAgeAndKeepsItsPlace() {
+        for (int length : new int[] {0, 100}) {
+            Rig desk = new Rig().add(ROUTER, "a", "any m0");
+            for (int i = 0; i < length; i++) {
+                desk.add(new Primitive.Filter("value > 0"), "m" + i, "m" + (i + 1));
+            }
+            desk.add(new Primitive.Filter("value < 100"), "m" + length, "small");
+            desk.add(new Primitive.Filter("value >= 100"), "m" + length, "large");
+            desk.ports("a", "any small large").request("large any small any");
+            assertThat(desk.put("a", "1").fire()).isEqualTo("a any=1");
+            assertThat(desk.put("a", "2").fire()).isEqualTo("a small=2");
+            assertThat(desk.put("a", "300").fire()).isEqualTo("a large=300");
+        }
+    }
+
+    @Test
     void aStepReliesOnAnUnstableEndOnlyIfItMust() {
         rig.add(LOSSY, "a", "m").add(SYNC, "m", "b").add(SYNC, "m", "c").ports("a", "b c");
         rig.unstable.add("b");
