@@ -16,6 +16,9 @@ public interface ShardState {
     /** Applies the committed record of a turn that this process took. It parses nothing, and shares the turn's values. */
     void applyOwn(Turn turn);
 
+    /** The records that are applied next had been committed by this time, on the clock of {@link #lead}. It must precede each, or none. */
+    void noteTime(long nanos);
+
     /** Grows with each part that is installed or restored. */
     long installs();
 

@@ -374,15 +374,23 @@ final class ShardMachine implements StateMachine {
     private void applyEngineRecord(ByteBuffer record) {
         Turn own = ownTurns.poll();
         if (own != null && own.recordBehind(ENGINE_RECORD) == record.array()) {
-            backlog.add(record.remaining(), () -> state.applyOwn(own));
+            applyLater(record.remaining(), () -> state.applyOwn(own));
         } else {
             ByteString bytes = UnsafeByteOperations.unsafeWrap(
                     record.array(), record.arrayOffset() + record.position(), record.remaining());
-            backlog.add(bytes.size(), () -> state.apply(bytes));
+            applyLater(bytes.size(), () -> state.apply(bytes));
         }
         if (ordered) {
             ordered = false;
             backlog.applyAll();
         }
+    }
+
+    private void applyLater(int bytes, Runnable application) {
+        long heardNanos = EngineHost.nowNanos();
+        backlog.add(bytes, () -> {
+            state.noteTime(heardNanos);
+            application.run();
+        });
     }
 }

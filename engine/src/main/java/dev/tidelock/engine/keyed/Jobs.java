@@ -646,7 +646,7 @@ final class Jobs implements Kind {
     }
 
     private long leaseEndNanos() {
-        return leased.isEmpty() ? NEVER : leaseEndNanos(leased.getFirst());
+        return leased.isEmpty() ? NEVER : table.deadlineNanos(leased.getFirst().time, leaseEndNanos(leased.getFirst()));
     }
 
     private long leaseEndNanos(Job job) {

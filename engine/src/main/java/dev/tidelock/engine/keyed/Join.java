@@ -248,9 +248,10 @@ final class Join implements Kind {
         TableRow oldest = table.store.rows().ceiling(oldestOpen);
         for (; oldest != null; oldest = table.store.rows().ceiling(oldestOpen)) {
             if (!isClosed(oldest)) {
-                if (oldest.timeNanos + waitNanos > table.nowNanos()) {
+                long deadlineNanos = table.deadlineNanos(oldest.timeNanos, oldest.timeNanos + waitNanos);
+                if (deadlineNanos > table.nowNanos()) {
                     oldestOpen = oldest.id;
-                    return oldest.timeNanos + waitNanos;
+                    return deadlineNanos;
                 }
                 close(oldest, oldest.marks(), List.of(), late);
             }

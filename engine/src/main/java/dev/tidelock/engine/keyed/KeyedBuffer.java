@@ -11,6 +11,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.turn.Chore;
@@ -43,6 +44,8 @@ public final class KeyedBuffer extends Region {
     /** Deadlines that are closer together share a run. */
     private static final long LEAST_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private record Bequest(Effect.Tally tally, long loggedAtNanos) {}
+
     /** The ends that no fragment has, in the order of their numbers. */
     public final List<BufferEnd> hiddenEnds = new ArrayList<>();
 
@@ -55,6 +58,7 @@ public final class KeyedBuffer extends Region {
     private final Kind kind;
     private final RightOfWay rightOfWay;
 
+    private @Nullable Bequest bequest;
     private boolean settled;
     private boolean absorbed;
     private boolean working;
@@ -104,9 +108,32 @@ public final class KeyedBuffer extends Region {
     public void beforeStage() {
         absorb();
         if (part.isRunning()) {
-            table.saveClock();
+            table.noteStop();
         }
         stir();
+    }
+
+    /** Its contents are being given to the buffer with that face in another deployment. */
+    public void noteHeir(int face) {
+        Effect.Tally own = store.tally();
+        bequest = new Bequest(
+                new Effect.Tally(face, own.timeNanos(), own.surplus(), own.cursor()), table.loggedAtNanos());
+    }
+
+    /** Before the first run: goes on with the other's clock, if it is the other's heir. */
+    public void succeed(KeyedBuffer other) {
+        if (other.bequest != null && other.bequest.tally.equals(store.tally())) {
+            table.countFrom(other.bequest.loggedAtNanos);
+        }
+    }
+
+    /** Before the first run: counts the time since this copy heard the clock, apart from an outage that was longer than a tick. */
+    public void noteVacancy(long sinceNanos) {
+        if (part.isRunning() && store.heardNanos.isPresent()) {
+            long vacantNanos = context.nowNanos - sinceNanos;
+            long outageNanos = vacantNanos > TICK_NANOS ? vacantNanos : 0;
+            table.countFrom(Math.min(store.heardNanos.getAsLong() + outageNanos, context.nowNanos));
+        }
     }
 
     /** See {@link Kind#list}. */
@@ -242,6 +269,8 @@ public final class KeyedBuffer extends Region {
         if (part.isRunning()) {
             if (table.nowNanos() - store.tally().timeNanos() > TICK_NANOS / 2) {
                 table.saveClock();
+                // The other copies count from when they hear it, so its record must not linger.
+                context.afterCommit(() -> {});
             }
             if (dueNanos <= table.nowNanos()) {
                 stir();

@@ -28,10 +28,17 @@ final class Table {
     private final int face;
 
     /**
-     * The clock goes on from the last time that was logged, at the pace of the leader's monotonic one. So it never runs ahead, and a
-     * failover sets it back by the outage and by what had not been logged.
+     * The clock goes on from the last time that was logged, at the pace of the leader's monotonic one. It counts from a moment by which
+     * that time is known to have been reached, so it never runs ahead.
      */
     private OptionalLong clockOffsetNanos = OptionalLong.empty();
+
+    /** That moment, if it lies before the first turn. */
+    private OptionalLong reachedNanos = OptionalLong.empty();
+
+    // The last span, on the table's clock, in which no request could get in. Its end is empty while it lasts.
+    private long stoppedNanos;
+    private OptionalLong resumedNanos = OptionalLong.empty();
 
     private boolean changed;
 
@@ -42,6 +49,7 @@ final class Table {
         this.queues = queues;
         this.face = store.face().index();
         this.cursor = store.tally().cursor();
+        this.stoppedNanos = store.tally().timeNanos();
         this.pager = new RowPager(this, wake);
         weigh();
     }
@@ -49,8 +57,33 @@ final class Table {
     /** To be called within a turn. Between turns, where a part may be built, the engine's time is that of the last one. */
     void startClock() {
         if (clockOffsetNanos.isEmpty()) {
-            clockOffsetNanos = OptionalLong.of(store.tally().timeNanos() - part.context.nowNanos);
+            clockOffsetNanos = OptionalLong.of(store.tally().timeNanos() - reachedNanos.orElse(part.context.nowNanos));
         }
+        if (resumedNanos.isEmpty() && part.isRunning()) {
+            resumedNanos = OptionalLong.of(nowNanos());
+        }
+    }
+
+    void countFrom(long engineNanos) {
+        reachedNanos = OptionalLong.of(engineNanos);
+    }
+
+    /** The engine's time at which the logged one was reached. */
+    long loggedAtNanos() {
+        return part.context.nowNanos - (nowNanos() - store.tally().timeNanos());
+    }
+
+    void noteStop() {
+        saveClock();
+        stoppedNanos = nowNanos();
+        resumedNanos = OptionalLong.empty();
+    }
+
+    /** When a wait for a request ends. One that a stop has interrupted gets the lost time back, unless as much is left anyway. */
+    long deadlineNanos(long beganNanos, long endNanos) {
+        long resumed = resumedNanos.orElse(stoppedNanos);
+        long lostNanos = beganNanos < resumed ? resumed - stoppedNanos : 0;
+        return Math.min(endNanos + lostNanos, Math.max(endNanos, resumed + lostNanos));
     }
 
     long nowNanos() {

@@ -27,6 +27,7 @@ import dev.tidelock.engine.store.Weight;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Fragment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -109,6 +110,10 @@ final class AssembledPart {
     @Nullable
     KeyedBuffer keyed(String name) {
         return keyed.get(name);
+    }
+
+    Collection<KeyedBuffer> keyed() {
+        return keyed.values();
     }
 
     @Nullable

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class CommittedState implements ShardState {
     private final Store store;
     private final Spill spill;
     private final ChunkSink sink;
+    private OptionalLong heardNanos = OptionalLong.empty();
 
     private CommittedState(Store store, Spill spill, ChunkSink sink) {
         this.sink = sink;
@@ -84,8 +86,16 @@ public final class CommittedState implements ShardState {
         spill.review(store, requireNonNull(turn.record()).size());
     }
 
+    @Override
+    public void noteTime(long nanos) {
+        heardNanos = OptionalLong.of(nanos);
+    }
+
     private void applyEffect(Effect effect) {
         store.apply(effect, sink);
+        if (effect instanceof Effect.Tally tally) {
+            store.noteHeard(tally, heardNanos);
+        }
     }
 
     @Override
@@ -177,6 +187,6 @@ public final class CommittedState implements ShardState {
 
     @Override
     public Engine lead(long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
-        return new Leader(store.copy(), store.skippedTerms() + term, nowNanos, partMemory, halted);
+        return new Leader(store.copyForLeader(), store.skippedTerms() + term, nowNanos, partMemory, halted);
     }
 }

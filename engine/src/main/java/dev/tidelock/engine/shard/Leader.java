@@ -88,6 +88,7 @@ final class Leader implements Engine {
     @Override
     public void noteVacancy(long sinceNanos) {
         context.vacantSinceNanos = OptionalLong.of(sinceNanos);
+        parts.noteVacancy(sinceNanos);
     }
 
     @Override

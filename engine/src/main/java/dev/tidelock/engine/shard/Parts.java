@@ -141,6 +141,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 .orElse(null);
     }
 
+    void noteVacancy(long sinceNanos) {
+        alive().forEach(part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
+    }
+
     boolean isAsleep(String connector) {
         return byConnector.getOrDefault(connector, List.of()).stream()
                 .anyMatch(part -> part.asleep && part.live.isRunning());
@@ -261,6 +265,10 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void start(PartStore store) {
         AssembledPart part = add(store);
+        byConnector.getOrDefault(store.part().connector(), List.of()).stream()
+                .filter(earlier -> !earlier.equals(part))
+                .flatMap(earlier -> earlier.keyed().stream())
+                .forEach(earlier -> part.keyed().forEach(buffer -> buffer.succeed(earlier)));
         keepLinks();
         part.run(() -> part.live.partLocations.neighbours().forEach(part::greet));
         parked.release(part.live.deployment());
@@ -378,7 +386,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public boolean export(long deployment, List<Move> moves, Portion portion, Consumer<Shipment> saved) {
         AssembledPart part = parts.get(deployment);
         Shipment shipment = part == null ? null : Stocks.export(part.store, moves, portion);
-        if (shipment != null) {
+        if (part != null && shipment != null) {
+            for (Move move : moves) {
+                KeyedBuffer buffer = move.kind() == End.Kind.POP ? part.keyed(move.name()) : null;
+                if (buffer != null) {
+                    buffer.noteHeir(move.end());
+                }
+            }
             context.afterCommit(() -> saved.accept(shipment));
         }
         return shipment != null;

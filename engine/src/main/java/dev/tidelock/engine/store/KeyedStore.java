@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +49,9 @@ public final class KeyedStore {
 
     /** Likewise, and last the reading side of the private queue. */
     public final List<EndStore> inner;
+
+    /** When this copy got the tally, on its server's clock. It is not saved. */
+    public OptionalLong heardNanos = OptionalLong.empty();
 
     private final int inputs;
     private final Deque<Integer> arrivals = new ArrayDeque<>(0);

@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.SpillSpace;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -107,6 +109,21 @@ public final class Store {
             return;
         }
         apply(effect);
+    }
+
+    /** For a tally that has just been applied. */
+    public void noteHeard(Effect.Tally tally, OptionalLong nanos) {
+        requireNonNull(end(tally.end()).keyed).heardNanos = nanos;
+    }
+
+    /** A {@link #copy} that also knows when each tally was heard. */
+    public Store copyForLeader() {
+        Store copy = copy();
+        parts.forEach((deployment, part) -> Streams.forEachPair(
+                part.keyed().stream(),
+                copy.part(deployment).keyed().stream(),
+                (own, copied) -> copied.heardNanos = own.heardNanos));
+        return copy;
     }
 
     private void seal(Effect.Bundle bundle, ChunkSink sink) {

@@ -139,6 +139,7 @@ final class Lockstep {
                 ByteString record = requireNonNull(saved.record());
                 loggedBytes += record.size();
                 largestRecordBytes = Math.max(largestRecordBytes, record.size());
+                log.noteTime(nowNanos());
                 log.apply(record);
                 saved.onCommit();
             }
