@@ -85,6 +85,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Bounding the buffers of gRPC streams](stream-buffers.md): a limit on their sum.
 - [Fair turns](fair-turns.md): a costly connector does not stop its neighbours.
 - [Backlogs on disk](backlogs-on-disk.md): buffers that outgrow the heap.
+- [Shelves](shelves.md): tiny items that a larger heap left loose.
 - [Chunks on copies](chunks-on-copies.md): a copy that has the log but lacks files.
 - [Chunks before snapshots](chunks-before-snapshots.md): keeping each item on two disks while copies catch up.
 - [Backlogs in moves, changes and backups](backlogs-in-transit.md): the files travel too.

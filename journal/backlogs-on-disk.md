@@ -137,4 +137,4 @@ A long buffer is a head in memory, chunks of about 1 to 4 MiB, and a tail in mem
 | Nothing is sealed or read for a client whose answers are piling up. | Those answers hold their items in the heap. |
 | An item that is seen at two looks, a second apart, is stamped with a time. | Ages cost a put nothing. |
 
-A copy may refuse no record, so one whose heap is smaller than its log's writer's keeps the excess values in scratch files (`Spill`). Only those are read on a loop.
+A copy may refuse no record, so one whose heap is smaller than its log's writer's keeps the excess values in scratch files (`Spill`, and [shelves](shelves.md)). Only those are read on a loop.

@@ -99,4 +99,4 @@ Three cases trade progress for safety or for throughput:
   within 20 s of calm. A killed process is noticed sooner, when its connections close.
 
 - That a younger request never goes first after a failover which has used up nearly all of its 2 s. The new leader then runs before it has heard other shards, which takes two round trips.
-- That millions of tiny items or kept outcomes fit a smaller heap than their shard's other servers have, or than they had before. Only values are moved to disk, once a copy has more than its [share](../docs/limits.md#memory).
+- That the rows of keyed buffers fit a smaller heap than they had before. Only values, items and outcomes are moved to disk, once a copy has more than its [share](../docs/limits.md#memory).

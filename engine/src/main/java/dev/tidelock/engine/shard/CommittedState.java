@@ -92,7 +92,7 @@ public final class CommittedState implements ShardState {
     }
 
     private void applyEffect(Effect effect) {
-        store.apply(effect, sink);
+        spill.apply(store, effect, sink);
         if (effect instanceof Effect.Tally tally) {
             store.noteHeard(tally, heardNanos);
         }

@@ -3,9 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.tidelock.engine.ChunkSink;
-import dev.tidelock.model.Value;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,7 +20,7 @@ public final class BackupReader {
     private final Store store;
     private final Spill spill;
     private final ChunkSink sink;
-    private final List<Value> values = new ArrayList<>();
+    private final ValueRing values = new ValueRing(0);
     private ByteString unread = ByteString.EMPTY;
     private boolean begun;
     private boolean ended;
@@ -69,8 +67,7 @@ public final class BackupReader {
             if (unread.size() - start < length) {
                 return;
             }
-            RecordReader.readNext(unread.substring(start, start + length), values, effect -> store.apply(effect, sink));
-            spill.review(store, length);
+            spill.readNext(store, unread.substring(start, start + length), values, sink);
             unread = unread.substring(start + length);
             ended = length == 0;
         }

@@ -54,7 +54,7 @@ public final class EndStore {
         return index;
     }
 
-    /** The loose items, those kept takes and cells' contents of a part's ends, once for each holder. */
+    /** The loose items, those kept takes and cells' contents of a part's ends, once for each holder. It leaves out shelves. */
     static void forEachValue(List<EndStore> ends, BiConsumer<Ledger, Consumer<Value>> takes, Consumer<Value> work) {
         ends.stream()
                 .map(EndStore::items)
@@ -179,7 +179,11 @@ public final class EndStore {
             }
             case PUSH, POP -> {
                 out.accept(new Effect.Restart(index, firstIndex));
-                items.describe(index, items.start(), items.end()).forEach(out);
+                if (out instanceof StoreCopy copy) {
+                    items.copyTo(index, copy);
+                } else {
+                    items.describe(index, items.start(), items.end()).forEach(out);
+                }
                 if (credit != null) {
                     out.accept(credit);
                 }

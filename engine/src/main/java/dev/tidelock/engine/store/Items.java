@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Items {
     /** A reference, in a ring that may be half empty. */
-    private static final int PLACE_BYTES = 8;
+    static final int PLACE_BYTES = 8;
 
     /** What an item takes of the heap beyond its size. */
     static final long OVERHEAD_BYTES = heapBytesOf(Value.NULL) - Value.NULL.size();
 
-    private final Ring<Value> tail = new Ring<>(0);
+    private final ValueRing tail = new ValueRing(0);
     private final Sharing sharing;
 
     /** Null in place of empty. None of them is empty, and the last is of a chunk. */
@@ -216,7 +216,7 @@ public final class Items {
 
     /** See {@link #looseEnd}. */
     public List<Value> copyOfLoose(long from, long to) {
-        return copy(ringAt(from), from, to);
+        return ringAt(from).range(from, to);
     }
 
     /** Takes the segment's next items from all those of its chunk: the fewest that take so much of the heap, or else all. */
@@ -236,8 +236,7 @@ public final class Items {
                 return;
             }
             if (!segment.isLoose()) {
-                forEach(
-                        segment.values,
+                segment.values.forEach(
                         Math.max(index, segment.start()),
                         segment.values.end(),
                         value -> count(segment, -heapBytesOf(value)));
@@ -258,24 +257,48 @@ public final class Items {
             long first = Math.max(from, segment.start());
             long stop = Math.min(to, segment.end);
             if (segment.isLoose()) {
-                runs.add(appends(end, copy(segment.values, first, stop)));
+                runs.add(appends(end, segment.values.range(first, stop)));
             } else if (first < stop) {
                 runs.add(List.of(new Effect.AppendChunk(
                         end, segment.chunk(), (int) (first - segment.origin), (int) (stop - first))));
             }
         }
-        runs.add(appends(end, copy(tail, Math.max(from, tail.start()), to)));
+        runs.add(appends(end, tail.range(Math.max(from, tail.start()), to)));
         runs.add(stamps == null ? List.of() : stamps.describe(end, from, to));
         return Iterables.concat(runs);
     }
 
-    void forEachLoose(Consumer<Value> work) {
+    /** Has the same result as applying all that {@link #describe} gives. */
+    void copyTo(int end, StoreCopy copy) {
+        Items target = copy.target().end(end).items();
         for (Segment segment : segments()) {
             if (segment.isLoose()) {
-                forEach(segment.values, segment.start(), segment.end, work);
+                target.addAll(segment.values);
+            } else {
+                target.add(segment.chunk(), (int) (segment.start() - segment.origin), (int)
+                        (segment.end - segment.start()));
             }
         }
-        forEach(tail, tail.start(), tail.end(), work);
+        target.addAll(tail);
+        if (stamps != null) {
+            stamps.describe(end, start(), end()).forEach(copy);
+        }
+    }
+
+    /** Leaves out those on {@linkplain Shelf shelves}. */
+    void forEachLoose(Consumer<Value> work) {
+        looseRings().forEach(values -> values.forEachUnshelved(work));
+    }
+
+    List<ValueRing> looseRings() {
+        List<ValueRing> rings = new ArrayList<>();
+        for (Segment segment : segments()) {
+            if (segment.isLoose()) {
+                rings.add(segment.values);
+            }
+        }
+        rings.add(tail);
+        return rings;
     }
 
     void forEachChunk(Consumer<Chunk> work) {
@@ -288,6 +311,15 @@ public final class Items {
 
     void add(Value value) {
         tail.add(value);
+        countInTail(value);
+    }
+
+    private void addAll(ValueRing values) {
+        tail.addAll(values, values.start(), values.end());
+        values.forEach(values.start(), values.end(), this::countInTail);
+    }
+
+    private void countInTail(Value value) {
         looseBytes += value.size();
         tailHeapBytes += heapBytesOf(value);
         sharing.added(value);
@@ -377,7 +409,7 @@ public final class Items {
         Deque<Segment> all = segments == null ? new ArrayDeque<>() : segments;
         if (tail.start() < sealed.start()) {
             Segment loose = new Segment(tail.start(), sealed.start(), tail.start(), null);
-            forEach(tail, tail.start(), loose.end, value -> addTo(loose, value));
+            fill(loose, tail);
             tailHeapBytes -= loose.loadedBytes;
             tail.dropBefore(loose.end);
             all.add(loose);
@@ -391,9 +423,9 @@ public final class Items {
     private void split(Segment loose, Segment sealed) {
         Segment before = new Segment(loose.start(), sealed.start(), loose.start(), null);
         Segment after = new Segment(sealed.end, loose.end, sealed.end, null);
-        forEach(loose.values, before.start(), before.end, value -> addTo(before, value));
-        forEach(loose.values, sealed.start(), sealed.end, this::releaseLoose);
-        forEach(loose.values, after.start(), after.end, value -> addTo(after, value));
+        fill(before, loose.values);
+        loose.values.forEach(sealed.start(), sealed.end, this::releaseLoose);
+        fill(after, loose.values);
         count(loose, -loose.loadedBytes);
         chunkBytes += sealed.chunk().itemBytes();
         segments = requireNonNull(segments).stream()
@@ -402,7 +434,7 @@ public final class Items {
                 .collect(toCollection(ArrayDeque::new));
     }
 
-    private Ring<Value> ringAt(long index) {
+    private ValueRing ringAt(long index) {
         if (segments != null && index < tail.start()) {
             for (Segment segment : segments) {
                 if (index < segment.end) {
@@ -411,6 +443,11 @@ public final class Items {
             }
         }
         return tail;
+    }
+
+    private void fill(Segment loose, ValueRing source) {
+        loose.values.addAll(source, loose.start(), loose.end);
+        source.forEach(loose.start(), loose.end, value -> count(loose, heapBytesOf(value)));
     }
 
     private void addTo(Segment segment, Value value) {
@@ -455,17 +492,5 @@ public final class Items {
 
     private static List<Effect> appends(int end, List<Value> values) {
         return Lists.transform(values, value -> new Effect.Append(end, value));
-    }
-
-    private static List<Value> copy(Ring<Value> ring, long from, long to) {
-        List<Value> values = new ArrayList<>((int) Math.max(0, to - from));
-        forEach(ring, from, to, values::add);
-        return values;
-    }
-
-    private static void forEach(Ring<Value> ring, long from, long to, Consumer<Value> work) {
-        for (long index = from; index < to; index++) {
-            work.accept(ring.at(index));
-        }
     }
 }

@@ -4,13 +4,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +29,7 @@ public final class Ledger {
     public static final String TIMEOUT = "timeout";
 
     /** An outcome's share of its page. */
-    private static final int OUTCOME_BYTES = 24;
+    static final int OUTCOME_BYTES = 24;
 
     /** A page for a shorter run would take more than its outcomes count. */
     static final int SHORTEST_RUN = 4;
@@ -48,6 +54,9 @@ public final class Ledger {
 
     /** No loose outcome after this one refers to a chunk. */
     private long lastReferringSeq;
+
+    /** The loose outcomes up to this one lie on shelves. */
+    private long lastShelvedSeq;
 
     private long done;
     private long nextSeq;
@@ -111,7 +120,7 @@ public final class Ledger {
         long step = page.step(place);
         long fingerprint = page.number(place);
         return switch (content) {
-            case Effect.Use refusal -> refusal;
+            case Effect.Use refusal -> new Effect.Use(end, lane, step, fingerprint, refusal.value(), refusal.refusal());
             case Chunk chunk -> new Effect.TakeSealed(end, lane, step, chunk, (int) fingerprint);
             case String reason -> new Effect.Use(end, lane, step, fingerprint, null, reason);
             case null, default -> new Effect.Use(end, lane, step, fingerprint, (Value) content, null);
@@ -153,17 +162,88 @@ public final class Ledger {
 
     /** The fewest of the oldest loose outcomes that take so much of the heap, or else all. */
     public List<Effect> oldestLoose(long leastBytes) {
-        int count = 0;
-        for (long seq = done + 1, bytes = 0; seq < nextSeq && bytes < leastBytes; seq++, count++) {
-            bytes += heapBytes(contentOf(seq));
-        }
-        return loose(count);
+        return loose(fewestFrom(done + 1, leastBytes));
     }
 
+    private int fewestFrom(long firstSeq, long leastBytes) {
+        int count = 0;
+        for (long seq = firstSeq, bytes = 0; seq < nextSeq && bytes < leastBytes; seq++, count++) {
+            bytes += heapBytes(contentOf(seq));
+        }
+        return count;
+    }
+
+    /** For {@link OutcomeFormat}, so their end and lane may be 0. It keeps nothing in the heap that lies on shelves. */
     List<Effect> loose(int count) {
-        return LongStream.rangeClosed(done + 1, done + count)
-                .mapToObj(this::find)
-                .toList();
+        List<Effect> unshelved = outcomes(firstUnshelvedSeq(), done + 1 + count);
+        if (unshelved.size() == count) {
+            return unshelved;
+        }
+        List<List<Effect>> runs = new ArrayList<>();
+        shelvedPages().forEach(page -> runs.add(page.outcomes));
+        runs.add(unshelved);
+        int skipped = (int) (done + 1 - pages.at(pages.start()).firstSeq);
+        return new Rebuilt<>(
+                () -> ImmutableList.copyOf(Iterables.limit(Iterables.skip(Iterables.concat(runs), skipped), count)));
+    }
+
+    private List<Effect> outcomes(long fromSeq, long toSeq) {
+        return LongStream.range(fromSeq, toSeq).mapToObj(this::find).toList();
+    }
+
+    long firstUnshelvedSeq() {
+        return Math.max(done, lastShelvedSeq) + 1;
+    }
+
+    List<OutcomePage.Shelved> shelvedPages() {
+        List<OutcomePage.Shelved> shelved = new ArrayList<>();
+        for (long index = pages.start(); pages.get(index) instanceof OutcomePage.Shelved page; index++) {
+            shelved.add(page);
+        }
+        return shelved;
+    }
+
+    /** Changes nothing if it fails. */
+    void shelve(Predicate<Value> stays, SpillSpace space) throws IOException {
+        long firstSeq = firstUnshelvedSeq();
+        if (nextSeq - firstSeq < Shelf.FEWEST) {
+            return;
+        }
+        List<OutcomePage.Shelved> written = new ArrayList<>();
+        for (long seq = firstSeq; seq < nextSeq; seq += written.getLast().count) {
+            written.add(shelveFrom(seq, stays, space));
+        }
+        while (nextSeq > firstSeq) {
+            OutcomePage page = pages.at(pages.end() - 1);
+            nextSeq = Math.max(firstSeq, page.firstSeq);
+            count(page, -page.keptBytes, -page.heapBytes, -page.timeouts);
+            page.release((int) (nextSeq - page.firstSeq), page.count, sharing);
+            pages.dropFrom(pages.end() - 1);
+        }
+        open = null;
+        written.forEach(this::adopt);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private OutcomePage.Shelved shelveFrom(long firstSeq, Predicate<Value> stays, SpillSpace space) throws IOException {
+        List<Effect> outcomes = outcomes(firstSeq, firstSeq + fewestFrom(firstSeq, Shelf.HEAP_BYTES));
+        List<Chunk> sources = OutcomeChunk.sourcesOf(outcomes);
+        List<Value> packed = OutcomeFormat.pack(outcomes);
+        Shelf shelf = Shelf.write(packed, value -> value != packed.getLast() && stays.test(value), space);
+        return new OutcomePage.Shelved(
+                firstSeq, outcomes.size(), shelf, new Rebuilt<>(() -> OutcomeFormat.unpack(sources, shelf.values())));
+    }
+
+    /** Settles the page's outcomes from {@link #nextSeq} on. */
+    private void adopt(OutcomePage.Shelved source) {
+        var page = new OutcomePage.Shelved(source.firstSeq, source.count, source.shelf, source.outcomes);
+        pages.add(page);
+        for (; page.has(nextSeq); nextSeq++) {
+            Object content = page.content((int) (nextSeq - page.firstSeq));
+            count(page, content, 1);
+            lastReferringSeq = content instanceof Chunk ? nextSeq : lastReferringSeq;
+        }
+        lastShelvedSeq = nextSeq - 1;
     }
 
     void seal(int count, Chunk chunk) {
@@ -192,7 +272,12 @@ public final class Ledger {
     void describe(Consumer<Effect> out) {
         out.accept(new Effect.AddClient(end, lane, client, done()));
         describeSealed().forEach(out);
-        for (long seq = done + 1; seq < nextSeq; seq++) {
+        long seq = done + 1;
+        if (out instanceof StoreCopy copy) {
+            shelvedPages().forEach(copy.target().end(end).ledger(lane)::adopt);
+            seq = firstUnshelvedSeq();
+        }
+        for (; seq < nextSeq; seq++) {
             out.accept(find(seq));
         }
     }
@@ -214,9 +299,9 @@ public final class Ledger {
         return timeouts * OUTCOME_BYTES;
     }
 
-    /** Of the loose outcomes. */
+    /** Of the loose outcomes that lie on no shelf. */
     void forEachValue(Consumer<Value> action) {
-        for (long seq = done + 1; seq < nextSeq; seq++) {
+        for (long seq = firstUnshelvedSeq(); seq < nextSeq; seq++) {
             if (contentOf(seq) instanceof Value value) {
                 action.accept(value);
             }
@@ -225,7 +310,7 @@ public final class Ledger {
 
     /** Of the loose outcomes that were settled one by one. */
     void forEachSingleValue(Consumer<Value> action) {
-        for (long seq = done + 1; seq < nextSeq; seq++) {
+        for (long seq = firstUnshelvedSeq(); seq < nextSeq; seq++) {
             if (pageOf(seq) instanceof OutcomePage.Singles && contentOf(seq) instanceof Value value) {
                 action.accept(value);
             }
@@ -368,7 +453,7 @@ public final class Ledger {
         open = pages.size() == 0 ? null : open;
     }
 
-    private static @Nullable Object content(Effect.Use outcome) {
+    static @Nullable Object content(Effect.Use outcome) {
         if (outcome.refusal() == null) {
             return outcome.value();
         }

@@ -28,7 +28,12 @@ public final class OutcomeFormat {
 
     private OutcomeFormat() {}
 
+    /** Of outcomes that lie on shelves, the result keeps nothing in the heap while it waits for a writer. */
     public static List<Value> pack(List<Effect> outcomes) {
+        return outcomes instanceof Rebuilt ? new Rebuilt<>(() -> packNow(outcomes)) : packNow(outcomes);
+    }
+
+    private static List<Value> packNow(List<Effect> outcomes) {
         List<Value> items = new ArrayList<>();
         Map<Chunk, Integer> sources = new HashMap<>();
         OutcomeChunk.sourcesOf(outcomes).forEach(source -> sources.put(source, sources.size()));
@@ -59,7 +64,11 @@ public final class OutcomeFormat {
 
     /** Their end and lane are 0. */
     public static List<Effect> unpack(OutcomeChunk sealed, List<Value> items) {
-        List<Effect> outcomes = new ArrayList<>(sealed.count());
+        return unpack(sealed.sources(), items);
+    }
+
+    static List<Effect> unpack(List<Chunk> sources, List<Value> items) {
+        List<Effect> outcomes = new ArrayList<>(items.size());
         Iterator<Value> values = items.iterator();
         CodedInputStream in = items.getLast().bytes().newCodedInput();
         try {
@@ -68,8 +77,7 @@ public final class OutcomeFormat {
                 step += in.readSInt64();
                 outcomes.add(
                         flags == SEALED_ITEM
-                                ? new Effect.TakeSealed(
-                                        0, 0, step, sealed.sources().get(in.readUInt32()), in.readUInt32())
+                                ? new Effect.TakeSealed(0, 0, step, sources.get(in.readUInt32()), in.readUInt32())
                                 : new Effect.Use(
                                         0,
                                         0,

@@ -3,6 +3,7 @@ package dev.tidelock.engine.store;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.tidelock.model.Value;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive outcomes of a {@link Ledger}, with no object for each. The ledger releases each place once, from the first on. */
@@ -98,6 +99,42 @@ abstract sealed class OutcomePage {
             }
             Arrays.fill(contents, from, to, null);
         }
+    }
+
+    /** Outcomes that lie on a shelf, as {@link OutcomeFormat} packs them. {@link Sharing} does not count their values. */
+    static final class Shelved extends OutcomePage {
+        final Shelf shelf;
+
+        /** Their end and lane are 0. */
+        final List<Effect> outcomes;
+
+        Shelved(long firstSeq, int count, Shelf shelf, List<Effect> outcomes) {
+            super(firstSeq, count);
+            this.shelf = shelf;
+            this.outcomes = outcomes;
+        }
+
+        @Override
+        long step(int place) {
+            Effect outcome = outcomes.get(place);
+            return outcome instanceof Effect.TakeSealed take ? take.step() : ((Effect.Use) outcome).step();
+        }
+
+        @Override
+        long number(int place) {
+            Effect outcome = outcomes.get(place);
+            return outcome instanceof Effect.TakeSealed take ? take.index() : ((Effect.Use) outcome).fingerprint();
+        }
+
+        @Override
+        @Nullable
+        Object content(int place) {
+            Effect outcome = outcomes.get(place);
+            return outcome instanceof Effect.TakeSealed take ? take.chunk() : Ledger.content((Effect.Use) outcome);
+        }
+
+        @Override
+        void release(int from, int to, Sharing sharing) {}
     }
 
     /** One lane's outcomes of a run: the puts, or the takes, whose items all the run's readers hold together. */

@@ -16,7 +16,7 @@ public final class Segment {
     public static final int HEAP_BYTES = 400;
 
     /** It starts at the first item that is left. Of a chunk it has only the first ones, or none. */
-    final Ring<Value> values;
+    final ValueRing values;
 
     final long end;
 
@@ -29,7 +29,7 @@ public final class Segment {
     private final @Nullable Chunk chunk;
 
     Segment(long start, long end, long origin, @Nullable Chunk chunk) {
-        this.values = new Ring<>(start);
+        this.values = new ValueRing(start);
         this.end = end;
         this.origin = origin;
         this.chunk = chunk;

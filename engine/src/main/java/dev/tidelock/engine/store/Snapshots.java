@@ -10,10 +10,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,17 +48,17 @@ final class Snapshots {
     static Store read(InputStream stream, Spill spill, ChunkSink sink) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(stream);
         Store store = new Store(in.readUInt32());
-        Consumer<Effect> apply = effect -> store.apply(effect, sink);
+        Consumer<Effect> apply = effect -> spill.apply(store, effect, sink);
         ByteString first = in.readBytes();
-        List<Value> values = new ArrayList<>();
+        ValueRing values = new ValueRing(0);
         Map<Value, Value> known = new HashMap<>();
         for (ByteString record = first.isEmpty() ? in.readBytes() : first; !record.isEmpty(); record = in.readBytes()) {
             if (first.isEmpty()) {
-                RecordReader.readNext(record, values, apply);
+                spill.readNext(store, record, values, sink);
             } else {
                 RecordReader.readReplacing(record, value -> merge(value, known), apply);
+                spill.review(store, record.size());
             }
-            spill.review(store, record.size());
             in.resetSizeCounter();
         }
         return store;

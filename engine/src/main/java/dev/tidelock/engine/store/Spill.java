@@ -1,12 +1,14 @@
 package dev.tidelock.engine.store;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.model.Value;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Moves a store's values to the {@link SpillSpace} when the heap has too many. It counts them only when that could be so. */
+/** Moves a store's values to the {@link SpillSpace} when the heap has too many: small ones by {@link Shelving}, and the bytes of the others. It counts them only when that could be so. */
 public final class Spill {
     /** A smaller value would take as much heap afterwards. */
     private static final int SMALLEST_BYTES = 32;
@@ -15,16 +17,36 @@ public final class Spill {
     private static final int ENDED_SHARE = 8;
 
     private final SpillSpace spillSpace;
+    private final Shelving shelving;
     private long roomBytes;
     private long countedBytes;
     private boolean failed;
 
     public Spill(SpillSpace spillSpace) {
         this.spillSpace = spillSpace;
+        this.shelving = new Shelving(spillSpace);
+    }
+
+    /** Applies one of a record's effects, which {@link #review} must then follow. */
+    public void apply(Store store, Effect effect, ChunkSink sink) {
+        shelving.note(effect);
+        store.apply(effect, sink);
+    }
+
+    /** Applies a snapshot's next record, and reviews the store together with the values that the snapshot has numbered. */
+    void readNext(Store store, ByteString record, ValueRing numbered, ChunkSink sink) {
+        RecordReader.readNext(record, numbered.asList(), effect -> apply(store, effect, sink));
+        shelving.review(store, record.size(), numbered);
+        reviewBytes(store, record.size());
     }
 
     /** The store has applied a record of this size. */
     public void review(Store store, int recordBytes) {
+        shelving.review(store, recordBytes);
+        reviewBytes(store, recordBytes);
+    }
+
+    private void reviewBytes(Store store, int recordBytes) {
         roomBytes -= recordBytes;
         if (roomBytes >= 0) {
             return;
@@ -55,6 +77,15 @@ public final class Spill {
         countedBytes += value.size();
     }
 
+    private static void forEachKeptByShelves(EndStore end, Set<Items> visited, Consumer<Value> work) {
+        if (end.items().size() > 0 && visited.add(end.items())) {
+            end.items().looseRings().forEach(values -> values.forEachKept(work));
+        }
+        end.ledgers()
+                .forEach(ledger ->
+                        ledger.shelvedPages().forEach(page -> page.shelf.kept().forEach(work)));
+    }
+
     private static void forEachInHeap(Store store, boolean ended, Consumer<Value> work) {
         Set<Value> seen = Sets.newIdentityHashSet();
         Consumer<Value> once = value -> {
@@ -62,10 +93,13 @@ public final class Spill {
                 work.accept(value);
             }
         };
+        Set<Items> visited = Sets.newIdentityHashSet();
         for (PartStore part : store.parts()) {
             if ((part.stage() == Stage.DISCARDED) == ended) {
                 EndStore.forEachValue(part.ends(), Ledger::forEachValue, once);
                 part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
+                part.ends().forEach(end -> forEachKeptByShelves(end, visited, once));
+                part.keyed().forEach(buffer -> buffer.rows().stream().forEach(row -> row.heapItems.forEach(once)));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
         }

@@ -143,7 +143,7 @@ public final class Store {
                 : requireNonNull(end.keyed).rows().get(place.number()).heapItems.get(place.item());
     }
 
-    private EndStore end(int end) {
+    EndStore end(int end) {
         return requireNonNull(selected).ends().get(end);
     }
 
@@ -168,7 +168,7 @@ public final class Store {
     /** A copy that shares only immutable objects with this store. */
     public Store copy() {
         Store copy = new Store(shard);
-        describe(copy::apply);
+        describe(new StoreCopy(copy));
         return copy;
     }
 

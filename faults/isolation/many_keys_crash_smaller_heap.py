@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""Servers come up with smaller heaps than before, also if a `join` has very many open groups.
+
+Under heaps of 6 GiB, a `join` gets one item for each of 900,000 keys. All servers restart with 256 MB. None may die,
+and the items of a plain queue must come out. `--keys 1000` leaves the trigger out. `--size` pads the items.
+"""
+
+from harness.cluster import Cluster, Verdict, options, run
+from harness.neighbours import fill_queue, restart_and_read
+
+BODY = '(in[1..2], out, late) { join<"value.k", "1d", 10000000>(in[1..2], out, late) }'
+
+
+def case() -> Verdict:
+    args = options(large="6g", small="256m", keys=900_000, size=0)
+    with Cluster(heap=args.large) as c:
+        queue = fill_queue(c)
+        c.deploy("pairs", BODY, c.site_of(0))
+        items = "".join(f'{{"k":{key},"p":"{"x" * args.size}"}}\n' for key in range(args.keys))
+        c.cli("put", "pairs/in[1]", feed=items).check()
+        c.heap = args.small
+        return restart_and_read(c, queue, rest=15, patience=10)
+
+
+if __name__ == "__main__":
+    run(case)
