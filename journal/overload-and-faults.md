@@ -99,4 +99,4 @@ Three cases trade progress for safety or for throughput:
   within 20 s of calm. A killed process is noticed sooner, when its connections close.
 
 - That a younger request never goes first after a failover which has used up nearly all of its 2 s. The new leader then runs before it has heard other shards, which takes two round trips.
-- That the rows of keyed buffers fit a smaller heap than they had before. Only values, items and outcomes are moved to disk, once a copy has more than its [share](../docs/limits.md#memory).
+- That a keyed buffer runs on a much smaller heap than its rows were let into. Its part then [sleeps](shelves.md#rows).

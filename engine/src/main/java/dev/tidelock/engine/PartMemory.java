@@ -9,7 +9,7 @@ import dev.tidelock.model.Part;
 public interface PartMemory {
     PartMemory ENDLESS = new PartMemory() {
         @Override
-        public boolean admit(Part part) {
+        public boolean admit(Part part, long excessBytes) {
             return true;
         }
 
@@ -17,7 +17,8 @@ public interface PartMemory {
         public void release(Part part) {}
     };
 
-    boolean admit(Part part);
+    /** The part needs {@code excessBytes} beyond its definition, for rows that a larger heap let in */
+    boolean admit(Part part, long excessBytes);
 
     /** It may be called for a part that is not in. */
     void release(Part part);

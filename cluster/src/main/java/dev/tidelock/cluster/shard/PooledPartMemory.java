@@ -31,8 +31,8 @@ final class PooledPartMemory implements PartMemory {
     }
 
     @Override
-    public synchronized boolean admit(Part part) {
-        long bytes = Footprint.of(part);
+    public synchronized boolean admit(Part part, long excessBytes) {
+        long bytes = Footprint.of(part) + excessBytes;
         if (closed) {
             return true;
         }

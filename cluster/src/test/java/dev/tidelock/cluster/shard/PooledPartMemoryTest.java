@@ -15,12 +15,17 @@ class PooledPartMemoryTest {
     private final PooledPartMemory second = new PooledPartMemory(pool);
 
     @Test
+    void aSmallPartSleepsIfItsRowsWouldNotFit() {
+        assertThat(first.admit(part(1, 2), 1L << 30)).isFalse();
+    }
+
+    @Test
     void aServersLeadersShareTheRoomUntilAPartOrATermEnds() {
-        assertThat(first.admit(part(1, 1000))).isTrue();
-        assertThat(second.admit(part(2, 1000))).isFalse();
+        assertThat(first.admit(part(1, 1000), 0)).isTrue();
+        assertThat(second.admit(part(2, 1000), 0)).isFalse();
 
         first.release(part(1, 1000));
-        assertThat(second.admit(part(2, 1000))).isTrue();
+        assertThat(second.admit(part(2, 1000), 0)).isTrue();
 
         second.close();
         second.release(part(2, 1000));
@@ -30,7 +35,7 @@ class PooledPartMemoryTest {
     @Test
     void aSmallPartAlwaysRuns() {
         pool.new Claim().hold(8 << 20);
-        assertThat(first.admit(part(1, 2))).isTrue();
+        assertThat(first.admit(part(1, 2), 0)).isTrue();
     }
 
     private static Part part(long deployment, int fragments) {

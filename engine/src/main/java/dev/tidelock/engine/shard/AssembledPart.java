@@ -72,7 +72,7 @@ final class AssembledPart {
         this.ended = store.stage() == Stage.DISCARDED;
         this.halted = halted && !ended;
         this.endedBytes = ended ? Weight.ofEnded(store) : halted ? weight() - store.sharedBytes() : 0;
-        this.asleep = !ended && (halted || !partMemory.admit(store.part()));
+        this.asleep = !ended && (halted || !partMemory.admit(store.part(), store.excessBytes()));
         if (!asleep && !ended) {
             addRegions();
         }

@@ -58,6 +58,7 @@ public final class KeyedStore {
     private TableRows rows = new TableRows();
     private Effect.Tally tally;
     private long rowHeapBytes;
+    private long bareRowBytes;
     private long heapItemBytes;
     private long pagedBytes;
 
@@ -120,6 +121,14 @@ public final class KeyedStore {
         return rowHeapBytes;
     }
 
+    /**
+     * What running it would take of a heap that its rows do not fit, and otherwise 0. A leader indexes every row, and may bring each back
+     * from its shelf. Those share no objects with the index, so they take half as much again.
+     */
+    long excessBytes() {
+        return rows.hasShelves() ? bareRowBytes * 3 / 2 : 0;
+    }
+
     /** The sizes of the rows' items that are not paged out. */
     public long heapItemBytes() {
         return heapItemBytes;
@@ -173,7 +182,13 @@ public final class KeyedStore {
 
     void describeTable(int face, Consumer<Effect> out) {
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
-        rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
+        if (out instanceof StoreCopy copy) {
+            KeyedStore target = requireNonNull(copy.target().end(face).keyed);
+            target.rows = rows.copy();
+            rows.stream().forEach(row -> target.count(row, 1));
+        } else {
+            rows.stream().forEach(row -> out.accept(new Effect.Row(face, row, 0)));
+        }
         arrivals.forEach(input -> out.accept(new Effect.Arrival(face, input)));
     }
 
@@ -194,6 +209,7 @@ public final class KeyedStore {
                 arrivals.clear();
                 rows = new TableRows();
                 rowHeapBytes = 0;
+                bareRowBytes = 0;
                 heapItemBytes = 0;
                 pagedBytes = 0;
                 tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
@@ -213,7 +229,9 @@ public final class KeyedStore {
         long ownBytes = definition instanceof Primitive.Join
                 ? GROUP_BYTES + (long) GROUPED_ITEM_BYTES * row.itemCount()
                 : JOB_BYTES + (long) ITEM_BYTES * row.itemCount();
-        rowHeapBytes += sign * (ownBytes + 2L * row.key.length());
+        ownBytes += 2L * row.key.length();
+        rowHeapBytes += sign * ownBytes;
+        bareRowBytes += sign * ownBytes;
         pagedBytes += sign * row.bytesFrom(0);
         for (Value item : row.heapItems) {
             rowHeapBytes += sign * item.heapBytes();

@@ -162,6 +162,11 @@ public final class PartStore {
         }
     }
 
+    /** See {@link KeyedStore#excessBytes}. */
+    public long excessBytes() {
+        return keyed.stream().mapToLong(KeyedStore::excessBytes).sum();
+    }
+
     public long sharedBytes() {
         return ofItems.savedBytes() + ofOutcomes.savedBytes() + ofCells.savedBytes();
     }

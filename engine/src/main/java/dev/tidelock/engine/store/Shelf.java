@@ -34,11 +34,16 @@ record Shelf(List<Value> values, List<Value> kept) {
             keptPlaces.set(kept.size() + leaving.size(), staying);
             (staying ? kept : leaving).add(value);
         }
-        Supplier<ByteString> file = space.spill(UnsafeByteOperations.unsafeWrap(ChunkFormat.encode(leaving)));
-        if (file == null) {
-            throw new IOException("the values cannot be kept on disk");
-        }
+        Supplier<ByteString> file = keep(UnsafeByteOperations.unsafeWrap(ChunkFormat.encode(leaving)), space);
         return new Shelf(new Rebuilt<>(() -> read(file.get(), kept, keptPlaces)), kept);
+    }
+
+    static Supplier<ByteString> keep(ByteString bytes, SpillSpace space) throws IOException {
+        Supplier<ByteString> file = space.spill(bytes);
+        if (file == null) {
+            throw new IOException("a shelf cannot be kept on disk");
+        }
+        return file;
     }
 
     private static List<Value> read(ByteString file, List<Value> kept, BitSet keptPlaces) {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Puts a store's loose items and outcomes on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
+ * Puts a store's loose items, outcomes and rows on {@linkplain Shelf shelves} when, with their objects, they take more of the heap than it may have.
  * That is no change of durable state: they are still loose, and a leader seals them as it would others.
  */
 final class Shelving {
@@ -18,6 +18,9 @@ final class Shelving {
 
     /** A smaller value never stays, since its holders' references are then what fills the heap. */
     private static final int WORTH_A_REFERENCE_BYTES = 128;
+
+    /** A row with its key, its array and its list, all empty. */
+    private static final int ROW_BYTES = 128;
 
     private final SpillSpace space;
     private long roomBytes;
@@ -47,12 +50,17 @@ final class Shelving {
         Census census = new Census();
         ends.stream().map(EndStore::items).distinct().forEach(items -> items.forEachLoose(census));
         ends.forEach(end -> end.ledgers().forEach(census::add));
+        List<TableRows> tables = store.parts().stream()
+                .flatMap(part -> part.keyed().stream())
+                .map(KeyedStore::rows)
+                .toList();
+        tables.forEach(rows -> rows.inHeap().forEach(census::add));
         if (census.heapBytes > limitBytes) {
-            shelve(ends, census::stays, numbered);
+            shelve(ends, tables, census::stays, numbered);
         }
     }
 
-    private void shelve(List<EndStore> ends, Predicate<Value> stays, ValueRing... numbered) {
+    private void shelve(List<EndStore> ends, List<TableRows> tables, Predicate<Value> stays, ValueRing... numbered) {
         try {
             for (ValueRing values : numbered) {
                 values.shelve(stays, space);
@@ -64,6 +72,9 @@ final class Shelving {
                 for (Ledger ledger : end.ledgers()) {
                     ledger.shelve(stays, space);
                 }
+            }
+            for (TableRows rows : tables) {
+                rows.shelve(space);
             }
         } catch (IOException _) {
             // The space has reported it, and the next review tries again.
@@ -77,6 +88,7 @@ final class Shelving {
                 run.count()
                         * (Items.OVERHEAD_BYTES
                                 + Ledger.OUTCOME_BYTES * (run.sinks().size() + 1L));
+            case Effect.Row change -> ROW_BYTES + change.row().heapItems.size() * Items.OVERHEAD_BYTES;
             case Effect.Unseal unseal -> unseal.items().size() * Items.OVERHEAD_BYTES;
             case Effect.Prepare prepare -> {
                 long bytes = 0;
@@ -107,6 +119,11 @@ final class Shelving {
         void add(Ledger ledger) {
             heapBytes += Ledger.OUTCOME_BYTES * (ledger.nextSeq() - ledger.firstUnshelvedSeq());
             ledger.forEachValue(this);
+        }
+
+        void add(TableRow row) {
+            heapBytes += ROW_BYTES + row.key.length() + (long) Long.BYTES * row.numbers.length;
+            row.heapItems.forEach(this);
         }
 
         boolean stays(Value value) {

@@ -99,7 +99,7 @@ public final class Spill {
                 EndStore.forEachValue(part.ends(), Ledger::forEachValue, once);
                 part.ends().forEach(end -> end.ledgers().forEach(ledger -> ledger.forEachSavedPut(once)));
                 part.ends().forEach(end -> forEachKeptByShelves(end, visited, once));
-                part.keyed().forEach(buffer -> buffer.rows().stream().forEach(row -> row.heapItems.forEach(once)));
+                part.keyed().forEach(buffer -> buffer.rows().inHeap().forEach(row -> row.heapItems.forEach(once)));
                 part.orphans().forEach(orphan -> once.accept(orphan.packed()));
             }
         }

@@ -3,8 +3,15 @@ package dev.tidelock.engine.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidelock.engine.SpillSpace;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,22 +19,35 @@ import org.jspecify.annotations.Nullable;
 public final class TableRows {
     private static final int SPARE_PLACES = 8;
 
+    /** By the highest id that each may have. Those in the array are higher. */
+    private final NavigableMap<Long, RowShelf> shelves = new TreeMap<>();
+
     private long[] ids = {};
     private @Nullable TableRow[] rows = {};
     private int start;
     private int end;
     private int size;
+    private int shelvedSize;
 
     public int size() {
-        return size;
+        return size + shelvedSize;
     }
 
     public TableRow get(long id) {
-        return requireNonNull(rows[search(id)]);
+        RowShelf shelf = shelfOf(id);
+        TableRow row = requireNonNull(shelf == null ? rows[search(id)] : shelf.ceiling(id));
+        checkArgument(row.id == id, "there is no row %s", id);
+        return row;
     }
 
     /** The first row with at least that id. */
     public @Nullable TableRow ceiling(long id) {
+        for (RowShelf shelf : hasShelves() ? shelves.tailMap(id).values() : List.<RowShelf>of()) {
+            TableRow row = shelf.ceiling(id);
+            if (row != null) {
+                return row;
+            }
+        }
         int found = search(id);
         for (int place = found < 0 ? -found - 1 : found; place < end; place++) {
             if (rows[place] != null) {
@@ -38,12 +58,71 @@ public final class TableRows {
     }
 
     public Stream<TableRow> stream() {
+        return Stream.concat(shelves.values().stream().flatMap(RowShelf::stream), inArray());
+    }
+
+    Stream<TableRow> inHeap() {
+        return Stream.concat(shelves.values().stream().flatMap(RowShelf::inHeap), inArray());
+    }
+
+    boolean hasShelves() {
+        return !shelves.isEmpty();
+    }
+
+    TableRows copy() {
+        TableRows copy = new TableRows();
+        shelves.forEach((lastId, shelf) -> copy.shelves.put(lastId, shelf.copy()));
+        copy.shelvedSize = shelvedSize;
+        inArray().forEach(copy::put);
+        return copy;
+    }
+
+    /** Shelves whose rows have changed are written again. */
+    void shelve(SpillSpace space) throws IOException {
+        for (long lastId : List.copyOf(shelves.keySet())) {
+            RowShelf shelf = requireNonNull(shelves.get(lastId));
+            if (shelf.inHeap().findAny().isPresent()) {
+                Map<Long, RowShelf> again = write(shelf.stream().iterator(), space);
+                shelves.remove(lastId);
+                shelves.putAll(again);
+            }
+        }
+        if (size >= Shelf.FEWEST) {
+            shelves.putAll(write(inArray().iterator(), space));
+            shelvedSize += size;
+            size = 0;
+            start = end;
+            closeGaps();
+        }
+    }
+
+    private static Map<Long, RowShelf> write(Iterator<TableRow> rows, SpillSpace space) throws IOException {
+        Map<Long, RowShelf> written = new TreeMap<>();
+        while (rows.hasNext()) {
+            RowShelf shelf = RowShelf.write(rows, space);
+            written.put(shelf.lastWrittenId(), shelf);
+        }
+        return written;
+    }
+
+    private @Nullable RowShelf shelfOf(long id) {
+        Map.Entry<Long, RowShelf> found = hasShelves() ? shelves.ceilingEntry(id) : null;
+        return found == null ? null : found.getValue();
+    }
+
+    private Stream<TableRow> inArray() {
         return Arrays.stream(rows, start, end).filter(Objects::nonNull);
     }
 
     /** Returns the row that it replaces. */
     @Nullable
     TableRow put(TableRow row) {
+        RowShelf shelf = shelfOf(row.id);
+        if (shelf != null) {
+            TableRow replaced = shelf.put(row);
+            shelvedSize += replaced == null ? 1 : 0;
+            return replaced;
+        }
         int place = search(row.id);
         if (place < 0) {
             checkArgument(-place - 1 == end, "row %s is added out of order", row.id);
@@ -60,6 +139,15 @@ public final class TableRows {
     }
 
     TableRow remove(long id) {
+        RowShelf shelf = shelfOf(id);
+        if (shelf != null) {
+            TableRow removed = requireNonNull(shelf.remove(id));
+            shelvedSize--;
+            if (shelf.isEmpty()) {
+                shelves.remove(shelves.ceilingKey(id));
+            }
+            return removed;
+        }
         int place = search(id);
         TableRow removed = requireNonNull(rows[place]);
         rows[place] = null;

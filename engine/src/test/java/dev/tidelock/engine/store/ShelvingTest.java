@@ -11,7 +11,9 @@ import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ class ShelvingTest {
     private Store tight = new Store(0);
     private boolean diskFails;
 
-    private final Spill spill = new Spill(new SpillSpace() {
+    private final SpillSpace space = new SpillSpace() {
         @Override
         public long limitBytes() {
             return LIMIT_BYTES;
@@ -40,7 +42,8 @@ class ShelvingTest {
         public @Nullable Supplier<ByteString> spill(ByteString bytes) {
             return diskFails && random.nextInt(4) == 0 ? null : () -> bytes;
         }
-    });
+    };
+    private final Spill spill = new Spill(space);
 
     @BeforeEach
     void install() {
@@ -77,6 +80,32 @@ class ShelvingTest {
             if (random.nextInt(40) == 0) {
                 tight = random.nextBoolean() ? tight.copy() : tight;
                 assertSameAsRoomy(tight);
+            }
+        }
+    }
+
+    @Test
+    void shelvedRowsAndTheirCopiesMatchAMap() throws IOException {
+        TableRows rows = new TableRows();
+        TreeMap<Long, TableRow> expected = new TreeMap<>();
+        for (long step = 1; step < 10_000; step++) {
+            long least = random.nextLong(step);
+            Map.Entry<Long, TableRow> some = expected.ceilingEntry(least);
+            assertThat(rows.ceiling(least)).isEqualTo(some == null ? null : some.getValue());
+            long id = some == null || random.nextInt(step < 4000 ? 2 : 9) == 0 ? step : some.getKey();
+            if (id == step || random.nextBoolean()) {
+                var row = new TableRow(id, "k" + id, step, new long[] {step}, List.of(anyValue()));
+                assertThat(rows.put(row)).isEqualTo(expected.put(id, row));
+            } else {
+                assertThat(rows.get(id)).isEqualTo(rows.remove(id)).isEqualTo(expected.remove(id));
+            }
+            if (random.nextInt(200) == 0) {
+                TableRows original = rows;
+                rows = original.copy();
+                expected.keySet().forEach(original::remove);
+                assertThat(rows.stream().toList()).hasSize(rows.size()).isEqualTo(List.copyOf(expected.values()));
+                rows.shelve(space);
+                assertThat(rows.inHeap()).hasSizeLessThan(Shelf.FEWEST);
             }
         }
     }

@@ -24,7 +24,7 @@ class ConclusionTest {
 
     private static final PartMemory FULL = new PartMemory() {
         @Override
-        public boolean admit(Part part) {
+        public boolean admit(Part part, long excessBytes) {
             return false;
         }
 

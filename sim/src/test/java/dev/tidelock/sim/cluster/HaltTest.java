@@ -81,7 +81,7 @@ class HaltTest {
         PartReport part = cluster.host(0).engine.admin().report().getFirst();
         cluster.partMemory = new PartMemory() {
             @Override
-            public boolean admit(Part any) {
+            public boolean admit(Part any, long excessBytes) {
                 throw new IllegalStateException("planted by the test");
             }
 

@@ -155,7 +155,7 @@ class MemoryTest {
         fill(cluster, "in", 2);
         cluster.partMemory = new PartMemory() {
             @Override
-            public boolean admit(Part part) {
+            public boolean admit(Part part, long excessBytes) {
                 return false;
             }
 
