@@ -271,16 +271,35 @@ Independent models that wrote none of the changes read them. No test file was de
 
 Four fixes changed what is promised: a letter can stay after an unsafe change, a saved request ends with its token, closing a named writer refuses nothing, and a timeout of 0 at a split buffer takes a round trip.
 
-## A worker that repeats
+## From a489420a to 9b95dda1
 
-In `KeyedTest.leasesRunOutAndAreExtendedAndRetriesWait`, a worker let a lease end and got the job again with a take that it had sent before. That is [the silent worker's bug](workers.md#a-silent-worker).
-It now repeats what is answered `unknown`. Its times and assertions are the same. Nobody else has checked this change.
+An independent model that wrote none of the changes read them. No test file was deleted, and no case went from `fixed` to `open`.
 
-## True refusals that the oracle rejected
+| Test | Change | Verdict |
+|---|---|---|
+| `RandomRewiringTest` | It excused a missing copy at a reader that an earlier change had added. | Looser, and the old one was not wrong. REWIRING |
+| `verify`, totals | Any total that starts with an item could be emptied. | Looser than needed. TOTALS |
+| `ProgressOracle` | It excuses pushes at `max-bytes`. | As strict without limits, but seeds with limits took the place of others. MIXED |
+| `InheritanceTest` | Most refusals share one text. | As strict for safety. It no longer tells the causes apart. |
+| `KeyedTest`, leases | Its worker repeats takes that are answered `unknown`. | It changed with [the product](workers.md#a-silent-worker), and its times and assertions are the same. The manual now has that answer. |
+| `BlameTest.aRunningTotalIsNotBlamed` | Its total has two items. | Right. The lone item was at fault, and has a case of its own. |
+| `verify`, long numbers | Every digit counts. | The old test demanded the bug. It now shares `LongNumbers` with the engine. |
+| `StoredFormatsTest`, `HopelessChoicesTest` | An old cell counts as a total; a harder gang. | As strict, and stricter. |
+| `SilentWorkerTest` (new) | Its case of saved takes is expected to fail. | It demanded a withdrawal that the promises forbid. It now asserts the harm. |
+| `killed_workers_leave_nothing` | It waits out a lease. | The old one relied on a change that cut leases short. As the reviewer asked, it now checks the names before that wait. |
 
-| Test | Change |
-|---|---|
-| `RefusalOracle` | It read buffers and cells after each record, and so missed a rival that came and went within one (mixed seed 1300509). It now reads them after each effect. |
-| `RefusalOracle` | It took a buffer that `max-bytes` had closed for a full one, and so wanted a `lossy` to lose the put (mixed seed 2001371). Such a buffer is now in no step, and no reason. |
+SIMULATION
 
-Nobody else has checked these changes.
+## The gaps before 0.4.0
+
+Another independent model read what 37dfdb1d..25f353e0 and 0e0e013b..b2ba1930 changed in existing tests, but not the new files. No check for lost or doubled data was loosened.
+
+| Test | Change | Today |
+|---|---|---|
+| The dead way to a server's address | Deleted with its fix (4deae718). | `dead_way_delays_put` is open, and has only Python's puts. |
+| `one_address_serves_all --way balancer --fault pause` | Made `open` (7fd94683). | Still open. |
+| `describe_shows_undeployed_connector` | It accepts an old answer that is marked `unconfirmed` (80e029a2). | So by a documented rule. It is now a guard. |
+| `SavedOrderTest`, `ChangeTest` | Streams' order left them (34a6fb11). | `change_reorders_streams` has it, and is now a guard. |
+| `ChangeUnderFaultsTest` | Two forced undeploys run `recover` first (fcaacb83). | Still looser. |
+| `RunsTest`, `FoldsTest` | One run in place of over 500 (57edca1c); no item after an election (8d2af728). | RUNS |
+| `WaitBound`, `ProgressOracle` | They excused stalled reads, and a nearly full join. | The first was narrowed and is right. The second is gone. |

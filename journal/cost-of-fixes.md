@@ -1,6 +1,6 @@
 # What the fixes after 0.4.0 cost
 
-`benchmarks/cost --rate 450000 --warmup 30s --duration 30s` ran Quaymark on nine servers of one 32-core machine, for 0.4.0 and for 2cfc4f71 in turn. Later fixes have not been timed.
+`benchmarks/cost --rate 450000 --warmup 30s --duration 30s` ran Quaymark on nine servers of one 32-core machine, for 0.4.0 and for 2cfc4f71 in turn.
 
 | Run | 0.4.0: p50; p99 in ms | Held | With the fixes: p50; p99 | Held |
 |---|---|---|---|---|
@@ -11,3 +11,15 @@
 Every run kept the rate, with no violation. Each took 1,750 to 1,810 s of processor time, on both sides. So no cost showed, though three short runs cannot show a small one.
 
 The host took 2.5 cores away in 0.4.0's first run. In the other two misses the slowest client's p99 was 272 and 293 ms, and with the fixes one second's p99 was 313.
+
+## With halts, proven refusals and growing patience
+
+The same command then ran for 0.4.0 and for 01136089. Later fixes have not been timed, and Quaymark has no `jobs`.
+
+| Run | 0.4.0: p50; p99 in ms | Held | With the fixes: p50; p99 | Held |
+|---|---|---|---|---|
+| 1 | 30; 80 | Yes | 28; 72 | Yes |
+| 2 | 26; 65 | Yes | 27; 67 | Yes |
+| 3 | 27; 103 | No | 26; 70 | Yes |
+
+The processor time was 1,771 to 1,819 s before, and 1,793 to 1,817 s after. Again no cost showed.

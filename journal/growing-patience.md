@@ -11,7 +11,7 @@ The first such wait is repeated as soon as both partners have passed the request
 | Hold for a share of the request's age | On paper: a join that has waited overnight would stop a queue's first item for hours. |
 | Double, and wait for the age to double each time | On paper: partners 3 s apart meet after 45 s. With the rule they meet after 18 s. |
 | Grow whenever the wait was less than twice the partner's time | Two queues that one client serves in turn fell to 83% of their pace, where `WaitingJoinTest` demands 85%. |
-| Let every patience grow | Whoever chose 100 ms did so for the rivals' sake. Below the default it is a hard limit. |
+| Let every patience grow | Whoever chose 100 ms did so for the rivals' sake. Any but the default is a hard limit. At first those above it grew too, until a reviewer held that against 0.4.0's manual. |
 | Examine young requests on one shard too | Not tried. A wait takes a region off its fast path, and most such requests are served by chance. There the first wait comes at an age of 1 s. |
 
 ## What cannot be had
@@ -23,4 +23,4 @@ No rule both bounds the wait of an enabled step and serves every request whose s
 
 The readers can repeat this with the roles swapped, for ever. Any number of round trips is such a B, so patience cannot fit within the bound on waiting. And some B must be chosen, since an enabled step must complete in bounded time. It is one minute.
 
-A rival's timeout is a B of its own: it must be answered in time, and may not be refused beside its partner. So within one shard, a request that has timed out is not held back.
+A rival's timeout is a B of its own: it must be answered in time, and may not be refused beside its partner. So within one fragment, a request that has timed out is not held back.

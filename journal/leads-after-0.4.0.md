@@ -10,9 +10,34 @@
 | The first fixes of changes, clients and tokens | Revocation and expiry on three servers; workers with bad results | 8 |
 | The fixes of expressions, limits and backups | A mixed cluster with admin calls; a backup of 0.4.0; 240 random connectors with bad items | 4 |
 | The later fixes of clients, redirects and changes | A rolling upgrade and back with three kills; 21,000 items through writers that kept closing | 3 |
+| The rule of refusals, pools and limits | 133,000 operations under cuts and old disks; 30,000 steps of random cut connectors with `#RBA` atoms | 4 |
+| Disks and recovery | 810,000 puts through power cuts, disk errors and full disks | 2 |
+| The clients again | Three libraries over TLS with tokens of 9 s, under kills, moves and cuts | 10 |
+| Halts, level 2, patience and first items | A rolling upgrade from 0.4.0 through `upgrade --finish`, with backups and restores | 4 |
+TESTERS
 
-Each bug has a page in [bugs/](bugs), or a line in the README. Many of the later ones were caused by fixes, so these want a tester too:
-the fixes of `jobs` on a full disk, loops at a limit, handovers, repeats' tokens, a forced undeploy during a copy, and large puts; the rule of refusals; and the shuffled search.
+Each bug has a page in [bugs/](bugs), or a line in the README. Many were caused by fixes.
+
+## The model of admin calls
+
+`AdminModelTest` makes 48 random calls on two connectors, crashes the catalog's leader in some, and twice goes back by `restore` or `adopt`, at times with a `recover`. It found
+[one bug](bugs/repeat-denies-its-change.md), and then passed 42 seeds. Its recoveries lose nothing, and its queues are too small for chunks.
+
+## All fixed cases
+
+The 600 that are no guards ran on a489420a, six at a time, at a load of 50 to 120 on 32 cores. Nine failed. Those ran again on fd9698fb, at a load of 30 to 50.
+
+| Case | First run | Second run |
+|---|---|---|
+| `wiped_copy_fetches_backlog --way replace` | [A bug](bugs/failed-deletion-counts-as-bug.md) | Passed with its fix |
+| `killed_workers_leave_nothing --workers 10000` | [A wrong test](changed-tests.md) | Passed once mended |
+| `failover_many_clients` | 5.9 s | 7.5 s, and so failed again |
+| `absent_home_refounds_forgotten_shard` | The script gave up before its `recover` of the catalog had answered | Passed |
+| `even_overload_demotes_nobody` | One demotion, which is a known issue | Passed |
+| `one_address_serves_all --way balancer --hidden silent`, `slow_link_keeps_lead --fault thin`, `leader_hidden_from_clients` | 9 to 10 s | Passed |
+| `large_put_never_crosses_slow_link`, Python's late takes | Both values crossed twice | Passed |
+
+Nothing was fixed for the last six. The load is the likely cause, but that was not shown.
 
 ## Leads
 
@@ -25,7 +50,11 @@ These are from reading, unless a row says otherwise.
 | `Spill.forEachInHeap` | It may leave out keyed rows. | Restore many open groups into smaller heaps. |
 | `Survey.giveUp` | A large item may make local steps need the parent's site. | Cut that site off. |
 | `jobs` | Seen once: the wrapper takes a job that is nested 1,000 deep past the limit, and it becomes a dead letter. | Filter the output. |
-| `jobs` | Settled results stay queued behind a large one that waits for the disk. | Pass 65,536 results on a full disk. |
+| `Enclosure.leastLetterBytes` | It starts afresh at each failover, so dead letters may grow by an eighth of `--max-bytes` each time. | Fail over at the limit. |
+| `RivalWatch` | With one seed, any stranger that dials a member stops the catalog. | Reuse an address after a restore. |
+| `Renumbering.noteFork` | Two forks at one version of the catalog may skip step ids only once. | Recover twice without the catalog. |
+| `why`, `inspect` | Seen with a planted bug: they call a halted part's shard unreachable. | Halt one side of a cut. |
+| A token's expiry | A low put may pass a library's large high puts, whose repeats take several messages. | Let it expire while they wait. |
 | `Enclosure` | Seen in the simulator: a burst of bad puts got past `--max-bytes`. | Put without a pause. |
 | `Effect.Note` | After a step back to 0.4.0, notes may push real entries out of a port's 256 erased names. | Go back with many saved requests under tokens. |
 | `restore`, `recover` | Neither says that it lost the kept outcomes of undeployed connectors. | Undeploy with a kept take first. |

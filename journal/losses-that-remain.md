@@ -87,4 +87,16 @@ A model that wrote none of this agreed on two rolled-back disks, an item with a 
 - A fork without marks need only be detected to stop its shard.
 - For a catalog that is recovered in a change, and for two crashes at once, fixes are left to try.
 
-The fixes for the catalog, the model of two crashes, and the pairs of runs for a given-up site and a sole seed came after that check, and have had none. Forks without marks are still not detected.
+The fixes for the catalog and the model of two crashes came after that check. Forks without marks are still not detected.
+
+A second checker accepted the argument for a given-up site, and those for a close at a stalled server, a death in a failover and a session of 0.2.0. It left these to try:
+
+| Bug | Fix |
+|---|---|
+| A sole seed founds again | Found only on a command that is given once. |
+| A late `resume` | Demand the generation for a used name. |
+| A proxy's reset | Await the client for one lease. |
+| A false 412 | Keep erased names on disk. |
+| A bad item's good neighbour, after a failover | Save the expression's last success. |
+
+It also found that [growing patience](growing-patience.md) weakens the bound on waiting, and still does not end all starvation. Both are in the README.

@@ -5,7 +5,7 @@ most 65,536 clients. Every job leaves once, and then no name or memory is left o
 import time
 
 from harness import services
-from harness.cluster import Cluster, Verdict, finish, now, options, run, say, until
+from harness.cluster import Cluster, Verdict, finish, now, options, require, run, say, until
 
 BODY = '(in, work, result, out, failed) { jobs<"", "LEASE", 3, 1000000>(in, work, result, out, failed) }'
 CROWD = """
@@ -49,6 +49,7 @@ def case() -> Verdict:
 
         c.deploy("q", BODY.replace("LEASE", f"{lease}s"))
         c.cli("put", "q/in", feed="".join(f"{job}\n" for job in range(jobs))).check()
+        began = now()
         for gone in range(0, args.workers, args.at_once):
             crowd = services.start(c, services.command(c, "java", CROWD), args.at_once, stderr=None)
             if services.hear(crowd) != "true":
@@ -59,6 +60,9 @@ def case() -> Verdict:
         c.interrupt("kill", c.leader("q"), 0)
         c.await_health()
         c.try_deploy("q", BODY.replace("LEASE", "5s"), "--yes").check()
+        require(now() - began < lease, "a lease ended before the failover was over")
+        if not until(lambda: names() == 0, 30):
+            return False, f"{names()} names stay"
         time.sleep(max(0, killed_at + lease - now()))
         last = services.start(c, services.command(c, "java", LAST))
         left = c.cli("take", "q/out", "--count", jobs, "--timeout", "30s").out.splitlines()

@@ -39,9 +39,9 @@ public record Settings(
         return new Settings(Objects.requireNonNullElse(patienceMs, DEFAULT.patienceMs), maxBytes);
     }
 
-    /** What a request's patience may grow to. One below the default was chosen to spare the rivals, and does not grow. */
+    /** What a request's patience may grow to. One that an operator has chosen does not grow. */
     public long mostPatienceMs() {
-        return patienceMs < DEFAULT.patienceMs ? patienceMs : MOST_PATIENCE_MS;
+        return patienceMs == DEFAULT.patienceMs ? MOST_PATIENCE_MS : patienceMs;
     }
 
     public Settings withPatienceMs(long millis) {

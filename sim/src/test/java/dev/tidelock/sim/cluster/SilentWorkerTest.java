@@ -32,8 +32,15 @@ class SilentWorkerTest {
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void alsoIfItHasANameAndItsTakesAreSaved() {
-        assertThatThrownBy(() -> itGetsNoSecondAttemptUntilItAsksAgain("lossy(w, work)"))
-                .isInstanceOf(AssertionError.class);
+        Lockstep cluster = jobs("lossy(w, work) syncdrain(w, work)");
+        cluster.open("work").takeAll(3);
+        cluster.run(5);
+        cluster.open("in").put(item(1));
+        Service failed = cluster.open("failed");
+        failed.take();
+        cluster.run(5000);
+
+        assertThatThrownBy(() -> assertThat(failed.taken).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -66,10 +66,18 @@ class TwoPartnersTest {
         assertThatThrownBy(() -> itIsServedByDefault("", 130_000, 1_500_000)).isInstanceOf(AssertionError.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 600", "2000, 20000"})
+    void aPatienceThatWasChosenDoesNotGrow(long patienceMillis, int periodMillis) {
+        Queues queues = new Queues(patienceMillis, "");
+        queues.read(Math.max(20_000, 10L * periodMillis), periodMillis);
+        assertThat(queues.rivals).allMatch(rival -> rival.longestGapMillis(0) < periodMillis + patienceMillis + 10);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
     @Test
-    void aPatienceThatWasLoweredDoesNotGrow() {
-        Queues queues = new Queues(100, "");
-        queues.read(20_000, 600);
-        assertThat(queues.rivals).allMatch(rival -> rival.longestGapMillis(0) < 600 + 110);
+    void norDoesTheDefaultDelayARivalForLonger() {
+        assertThatThrownBy(() -> aPatienceThatWasChosenDoesNotGrow(Settings.DEFAULT.patienceMs(), 20_000))
+                .isInstanceOf(AssertionError.class);
     }
 }
