@@ -3,7 +3,7 @@
 
 Under heaps of 6 GiB, a `join` gets one item for each of 900,000 keys. All servers restart with 256 MB. None may die,
 and the items of a plain queue must come out. The `join` may sleep, so its groups are completed under the large heaps
-again. `--keys 1000` leaves the trigger out. `--size` pads the items.
+again. `--keys 1000` leaves the trigger out. `--size` pads the items. With `--awake` it must not sleep.
 """
 
 import re
@@ -15,7 +15,7 @@ BODY = '(in[1..2], out, late) { join<"value.k", "1d", 10000000>(in[1..2], out, l
 
 
 def case() -> Verdict:
-    args = options(large="6g", small="256m", keys=900_000, size=0)
+    args = options(large="6g", small="256m", keys=900_000, size=0, awake=False)
     with Cluster(heap=args.large) as c:
         queue = fill_queue(c)
         c.deploy("pairs", BODY, c.site_of(0))
@@ -23,7 +23,9 @@ def case() -> Verdict:
         c.cli("put", "pairs/in[1]", feed=items).check()
         c.heap = args.small
         right, figure = restart_and_read(c, queue, rest=15, patience=10)
-        say("a put under the small heaps:", c.put("pairs/in[2]", "probe", 1, {"k": 1}, timeoutMs=1000))
+        say("a put under the small heaps:", probe := c.put("pairs/in[2]", "probe", 1, {"k": 1}, timeoutMs=1000))
+        if args.awake and not probe.ok:
+            return False, f"the join answered {probe}"
         right = right and not c.dead()
         c.heap = args.large
         c.kill_everything()
