@@ -111,3 +111,17 @@ Later, with refusals checked too, three of 1,300,000 to 1,302,499 and 1,400,000 
 |---|---|---|
 | 1300509 | A put was refused for its timeout, though it had a step. | The oracle. After the timeout a buffer had an item for the high input, which ruled the put out. One record had both its push and its pop, so the oracle never saw it. |
 | 1301749, 1302329 | A saved request left the log, though nothing had withdrawn it. | [The end of a job's lease](bugs/lease-of-job-ends-saved-takes.md) |
+
+## Mixed seeds from 2,000,000
+
+Of a planned 123,000, only 31,000 ran: 2,000,000 to 2,030,999, on three versions of the code. 20 failed, and the ranges were not run again after the fixes.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 2000348 and seven more | Not read | They pass with the two causes above mended. |
+| 2001371 and seven more | In the five that were read, the oracle took a buffer that `max-bytes` had closed for a full one. | They pass. |
+| 2023137, 2024711 | A limit had closed a buffer of the step, so the refusals are true. The oracle did not know: `Limiter.isReached` is up to 40 ms old, and ignores a full disk. | **Not mended** |
+| 2023098 | A put before a `lossy` was refused after 5 ms, in a region of one fragment. Its partner's first request had timed out behind others, and the next waited behind that gap. By reading, that port was then neither ready nor a reason. | **Not mended** |
+| 2025627 | A put at a running total was refused, in a seed with a full disk. The cause is not known. | **Not mended** |
+
+`SimulationTest` runs the last four, and skips them while they fail.

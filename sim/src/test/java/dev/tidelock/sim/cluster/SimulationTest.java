@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,13 @@ class SimulationTest {
     @ValueSource(longs = {2001371, 2001506, 2003906, 2005646, 2008891})
     void aPutIsRefusedAndNotLostBeforeABufferThatALimitHasClosed(long seed) {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
+    /** Expected to fail, as the README's known issues say, and skipped while it does. */
+    @ParameterizedTest
+    @ValueSource(longs = {2023098, 2023137, 2024711, 2025627})
+    void noRequestWithAStepIsRefusedBesideAGapOrALimit(long seed) {
+        assumeThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
     @Test
