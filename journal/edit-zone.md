@@ -19,7 +19,7 @@ With only the first, an item ends as in the old connector, and with only the sec
 |---|---|---|
 | A new reader | A new reader | The item ends as before at all old ports. |
 | A lost reader | A lost reader | It ends as before at all that stay. |
-| A new or lost reader, in an earlier change | A shorter wait, or a transformer that no route depends on | It reaches the ports that it would have. Not so behind an edited filter, which may drop it for the reader that it has missed. |
+| A lost reader, in an earlier change | A shorter wait, or a transformer that no route depends on | It ends as in the newest connector at all ports that stay. |
 | A longer wait | Such a transformer, a lost reader, or a shorter time of the only wait | It waits as long as one of the connectors says. |
 
 A reader's expression that can fail stops the item for all readers, so it counts for more. A longer wait is never ahead, a shorter one never behind, and a lease is no edit. So one new time is accepted in a loop too.
@@ -37,14 +37,14 @@ Such graphs have choices, so there is no one right answer to compare with. Inste
 
 It excuses what no change could help:
 
-- Readers that came or went are judged each by itself, unless the item reached nobody, or readers that no connector had together.
+- Readers that have gone, or are newer than the witness's connector, are judged each by itself, unless the item reached nobody, or readers that no connector had together.
 - Counts are not compared where a variable repeats items, a run never rests, an item is still a letter, or a retry has given items other partners. Values and waits still are.
 - A series with a connector that lets nothing through has no witnesses.
 
 Its letters come only from fifos, and it does not check which other item a partner is. `PartwayItemsTest` and `InheritanceTest` have examples of those.
 
 With 0.4.0's objections alone, it failed within its first 1,000 series. With the check, it found [five more causes](bugs/arbitrary-edits.md).
-Then 100,000 edits passed, in 25,000 series (`-Dedits=100000`). Of those, 34,781 were accepted with items held, and 2,202 letters went back. CI runs 1,600.
+Then 100,000 edits passed, in 25,000 series (`-Dedits=100000`). Of those, 34,781 were accepted with items held, and 2,202 letters went back. That run excused every reader that came or went. The rule above has passed 8,000 edits, and CI runs 1,600.
 
 ## Options
 
@@ -54,7 +54,8 @@ Then 100,000 edits passed, in 25,000 series (`-Dedits=100000`). Of those, 34,781
 | Pair every channel | Not built: digests of hops need no pairing, and ignore syncs and names |
 | Count a new reader as ahead | Built first. It refused two subscribers added in a row (`second_new_reader_is_refused`) |
 | Never count a new reader as ahead, nor a lone new time | Built second. Both let [an edit behind](bugs/new-reader-doubles-delivered-items.md) [pair up with them](bugs/retimed-delay-frees-item-early.md) |
-| One kind of edit, with a new time at its buffer's exit | Built third. It refused a new lease in a loop, and any edit after a new subscriber |
+| One kind of edit, with a new time at its buffer's exit | Built third. It refused a new lease in a loop |
+| Accept a transformer's edit ahead of items that missed a new reader | Built fourth. Such an item got the new form without reaching the new reader, as in no connector of the series |
 | Let a guard that goes count for nothing | A window's drain could then move across its items, which took a second credit |
 | Delete the analysis of cells and totals with the objections | Not done: a variable is never empty, so its threshold could never be edited, nor a total gain a reader |
 

@@ -560,20 +560,31 @@ class InheritanceTest {
         assertRefused(first.then(atX("1"), Bequest.define(row.formatted(", c", "sync(y, c)"))), "from before a change");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aTransformerMayBeEditedAfterASubscriberHasComeOrGone(boolean comes) {
+    @Test
+    void aTransformerMayBeEditedAfterASubscriberHasGone() {
         String one =
                 "main(in, a) { sync(in, x) fifo1(x, y) filter<\"value > 1\">(y, z) transformer<\"value * 2\">(z, a) }";
         String two = one.replace("a) {", "a, b) { fifo1(in, b)");
-        String second = comes ? two : one;
-        Bequest first = new Bequest(Bequest.define(comes ? one : two), atX("1"), Bequest.define(second));
+        Bequest first = new Bequest(Bequest.define(two), atX("1"), Bequest.define(one));
 
-        assertThat(first.then(atX("1"), Bequest.define(second.replace("* 2", "* 3")))
+        assertThat(first.then(atX("1"), Bequest.define(one.replace("* 2", "* 3")))
                         .places())
                 .hasSize(1);
-        // What this filter drops now may be meant for the subscriber that the item has missed.
-        assertRefused(first.then(atX("1"), Bequest.define(second.replace("> 1", "> 5"))), "from before a change");
+        assertRefused(first.then(atX("1"), Bequest.define(one.replace("> 1", "> 5"))), "from before a change");
+    }
+
+    @Test
+    void aTransformerIsNotEditedAheadOfItemsThatMissedANewSubscriber() {
+        String one = "main(in, a) { sync(in, x) fifo<9>(x, y) transformer<\"value * 2\">(y, a) }";
+        String two = one.replace("a) {", "a, b) { fifo1(in, b)");
+        Definition edited = Bequest.define(two.replace("* 2", "* 3"));
+        Bequest first = new Bequest(Bequest.define(one), atX("1"), Bequest.define(two));
+
+        assertThat(first.then(atX("1"), edited).inheritance.losses())
+                .singleElement()
+                .asString()
+                .contains("from before a change", "--keep", "x->y");
+        assertThat(first.then(atX("2"), edited).places()).hasSize(1);
     }
 
     @Test

@@ -58,6 +58,9 @@ final class Ordeal {
     /** The items of the witness that is being heard, in the order of their puts. */
     private List<Item> cast = List.of();
 
+    /** The era of that witness. */
+    private int witnessEra;
+
     Ordeal(long seed) {
         random = new Random(Long.hashCode(seed * 0x9E3779B97F4A7C15L));
         Sketch sketch = new Sketch(random);
@@ -152,16 +155,16 @@ final class Ordeal {
         List<Sighting> own = of(item, seen);
         // Even with no change, items find other partners once a letter has gone back.
         boolean skewed = retried > 0 && eras.stream().anyMatch(Reenactment::hasChannelWithTwoInputs);
-        Set<String> excused = excusedPorts(item, own);
+        Set<String> excused = excusedPorts(item, own, item.era);
         // A variable gives its item again in every connector.
         boolean ends = rests && eras.stream().noneMatch(Reenactment::hasVariable);
         // A dead letter has not ended, nor has what a connector holds back that no witness can enter.
         Stream<Value> undecided = career.run().ports(Operation.PUT).isEmpty() ? career.held() : career.deadLetters();
         if (ends && !skewed && !names(undecided).contains(item.name)) {
-            Map<String, Integer> fate = fate(own, excused);
-            claims.put(
-                    item.name + " ends as " + fate,
-                    new Claim(List.of(item), run -> fate.equals(fate(of(item, run), excused))));
+            claims.put(item.name + " ends as " + fate(own, Set.of()), new Claim(List.of(item), run -> {
+                Set<String> apart = excusedPorts(item, own, witnessEra);
+                return fate(own, apart).equals(fate(of(item, run), apart));
+            }));
         }
         for (Sighting sighting : own.subList(0, Math.min(own.size(), 2))) {
             claims.put(
@@ -191,17 +194,18 @@ final class Ordeal {
     }
 
     /**
-     * Readers that came or went meanwhile are judged each by itself. That is no excuse for reaching nobody, or readers that no
-     * connector had together.
+     * Readers that have gone, or came after that era, are judged each by itself. That is no excuse for reaching nobody, or readers
+     * that no connector had together.
      */
-    private Set<String> excusedPorts(Item item, List<Sighting> own) {
+    private Set<String> excusedPorts(Item item, List<Sighting> own, int since) {
         List<List<String>> readers =
                 Lists.transform(eras.subList(item.era, eras.size()), era -> era.ports(Operation.TAKE));
         boolean excusable = !own.isEmpty()
                 && readers.stream().anyMatch(ports -> ports.containsAll(Lists.transform(own, Sighting::port)));
+        List<List<String>> later = readers.subList(since - item.era, readers.size());
         return readers.stream()
                 .flatMap(List::stream)
-                .filter(port -> excusable && !readers.stream().allMatch(ports -> ports.contains(port)))
+                .filter(port -> excusable && !later.stream().allMatch(ports -> ports.contains(port)))
                 .collect(Collectors.toSet());
     }
 
@@ -222,9 +226,9 @@ final class Ordeal {
             if (!run.isEmpty()) {
                 delivering.add(witness);
             }
-            int own = era;
+            witnessEra = era;
             claims.values()
-                    .removeIf(claim -> claim.items.getFirst().era <= own
+                    .removeIf(claim -> claim.items.getFirst().era <= witnessEra
                             && cast.containsAll(claim.items)
                             && claim.isShownBy.test(run));
         }

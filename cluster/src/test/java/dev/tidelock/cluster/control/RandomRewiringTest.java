@@ -100,14 +100,6 @@ class RandomRewiringTest {
                     .anyMatch(index -> {
                         Set<String> lasting = new HashSet<>(readers);
                         since.subList(index, since.size()).forEach(era -> lasting.retainAll(era.readers()));
-                        // It may have been past the fork of a reader that an earlier change added.
-                        lasting.removeIf(reader -> only(id, got.getOrDefault(reader, List.of()))
-                                        .isEmpty()
-                                && IntStream.range(1, index)
-                                        .anyMatch(era -> since.get(era)
-                                                        .readers()
-                                                        .contains(reader)
-                                                && !since.get(era - 1).readers().contains(reader)));
                         return fate(id, lasting, got)
                                 .equals(fate(id, lasting, since.get(index).alone()));
                     });

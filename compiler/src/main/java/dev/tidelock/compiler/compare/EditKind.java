@@ -32,9 +32,8 @@ public enum EditKind {
         };
     }
 
-    /** The same for a later change. By then, neither connector would bring the item to a reader whose fork it has passed. */
+    /** The same for a later change. An item that has passed only a lost reader ends as in the newest connector at all that stay. */
     boolean allowsLater(EditKind ahead) {
-        return allows(ahead)
-                || ((this == NEW_READER || this == LOST_READER) && (ahead == FORM || ahead == SHORTER_WAIT));
+        return allows(ahead) || (this == LOST_READER && (ahead == FORM || ahead == SHORTER_WAIT));
     }
 }
