@@ -15,6 +15,6 @@ Snapshots keep it in a field that 0.4.0 reads and ignores, so no format level is
 | The first item goes at any failure | An early read of `6 / total` or `list[2]` would take a good item out of the sum. So a reader's failures of range wait. |
 | The first item goes after ten refused puts, as in a buffer | Ten texts would replace a good `1`, and then make a total of their own. |
 
-`verify` does not follow whether the content is still the first, so it would let such a total go later too.
+`verify` follows by itself whether the content is still the first (`FirstItems`), and rejects a history in which a later total goes.
 
 **How it was found.** By an independent model tester of that fix. `OwnStateTest.anItemIsNoOwnStateBehindAnotherCell`, `BlameTest.aBadFirstItemIsNoTotal` and `bad_item_wedges_cell` show it.

@@ -61,6 +61,9 @@ class HistoryCheckerTest {
                     "ratio",
                     "(a, b, x) { fifo1(a, m) over(m, b, x) }" + "\nover(a?, b?, c!) { #RBA {a, b, c} c = a / b }"),
             Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
+            Map.entry(
+                    "total",
+                    "(a, x, y) { readwrite<\"a + b\">(m, a) xrouter(m, n, y) transformer<\"2 * value\">(n, x) }"),
             Map.entry("apart", "(a, b, x, y) { sync(a, x) sync(b, y) }"),
             Map.entry("queue", "(a, x) { fifo<2>(a, x) }"),
             Map.entry("chain", "(a, x) { fifo1(a, m) fifo1(m, x) }"),
@@ -177,6 +180,10 @@ class HistoryCheckerTest {
             sum    |                       | a 1 0 9 s; x 6 10 19 t; a -1 20 29 u; a 2 30 39 v; x 2 40 49 w
             sum    | NOT_ALLOWED           | a -1 0 9 u; a 2 30 39 v; x 3 40 49 w
             ratio  |                       | a 4 0 9 s; b 0 10 19 ?; a 6 20 29 u
+            total  |                       | a "pq" 0 9 s; y "pq" 20 29 u; a 1 30 39 v; x 2 40 49 w
+            total  |                       | a "p" 0 9 s; a "" 10 19 t; y "p" 20 29 u; a 1 30 39 v; x 2 40 49 w
+            total  |                       | a "p" 0 9 s; a "q" 10 19 t; y "pq" 20 29 u
+            total  | NOT_ALLOWED           | a "p" 0 9 s; a "q" 10 19 t; y "pq" 20 29 u; a 1 30 39 v; x 2 40 49 w
             queue  | INVENTED              | dead-letter 0 50 59 z
             latest |                       | a 1 0 9 s; x 1 10 19 t; x 1 20 29 u; a 2 20 29 v; x 2 30 39 w
             latest | NOT_ALLOWED           | a 1 0 9 s; a 2 10 19 t; x 1 20 29 u

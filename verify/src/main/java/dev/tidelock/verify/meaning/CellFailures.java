@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
- * that step is ready. An expression blames only a cell that holds items or starts with one, and no other state of an automaton.
+ * that step is ready. An expression blames only a cell that holds items, or a total that is still its first item.
  */
 public final class CellFailures {
     /** The cell numbered {@code index} of the automaton {@code channel}. */
@@ -44,13 +44,16 @@ public final class CellFailures {
 
     private final Wiring wiring;
     private final Function<Cell, @Nullable Value> contents;
+    private final Predicate<Cell> isFirstItem;
     private final Offers offers;
     private final Set<Cell> failing = new HashSet<>();
     private final Set<Integer> path = new HashSet<>();
     private long work;
     private boolean cutShort;
 
-    private CellFailures(Wiring wiring, Function<Cell, @Nullable Value> contents, Offers offers) {
+    private CellFailures(
+            Wiring wiring, Function<Cell, @Nullable Value> contents, Predicate<Cell> isFirstItem, Offers offers) {
+        this.isFirstItem = isFirstItem;
         this.offers = offers;
         this.wiring = wiring;
         this.contents = contents;
@@ -58,8 +61,12 @@ public final class CellFailures {
 
     /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
     public static Predicate<Cell> at(
-            Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents, Offers offers) {
-        CellFailures failures = new CellFailures(wiring, contents, offers);
+            Wiring wiring,
+            BitSet channels,
+            Function<Cell, @Nullable Value> contents,
+            Predicate<Cell> isFirstItem,
+            Offers offers) {
+        CellFailures failures = new CellFailures(wiring, contents, isFirstItem, offers);
         channels.stream().forEach(failures::evaluate);
         return cell -> failures.cutShort || failures.failing.contains(cell);
     }
@@ -212,11 +219,13 @@ public final class CellFailures {
 
     private boolean holdsItems(Cell cell) {
         List<Rule> rules = ((Primitive.Rules) wiring.primitive(cell.channel())).rules();
-        return isRefilled(rules, cell.index(), new HashSet<>()) || startsWithItem(rules, cell.index());
+        return isRefilled(rules, cell.index(), new HashSet<>()) || isFirstItem.test(cell);
     }
 
-    private static boolean startsWithItem(List<Rule> rules, int cell) {
-        return getsItem(rules, rule -> isForEmpty(rule, cell), cell, new HashSet<>());
+    /** Whether the cell is a total that starts with an item whenever it is empty. */
+    public static boolean startsWithItem(List<Rule> rules, int cell) {
+        return !isRefilled(rules, cell, new HashSet<>())
+                && getsItem(rules, rule -> isForEmpty(rule, cell), cell, new HashSet<>());
     }
 
     /** Whether an input's item can get into the cell, though it and the cells on the way were emptied. A total never counts. */

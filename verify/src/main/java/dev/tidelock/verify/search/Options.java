@@ -258,7 +258,8 @@ final class Options {
 
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        Predicate<CellFailures.Cell> fails = CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
+        Predicate<CellFailures.Cell> fails =
+                CellFailures.at(wiring, region.cellReaders, this::content, store.firstItems::has, this::offers);
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {
                 Item content = store.cell(channel, cell);
