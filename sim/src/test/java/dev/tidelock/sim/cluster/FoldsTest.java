@@ -418,8 +418,10 @@ class FoldsTest {
         cluster.run(200);
         cluster.elect(0);
         cluster.run(500);
-        assertThat(cluster.host(0).receivedBytes).isPositive();
-        return cluster.host(0).receivedBytes;
+        long bytes = cluster.host(0).receivedBytes;
+        assertThat(bytes).isPositive();
+        assertThat(hub.passesAnItem()).isTrue();
+        return bytes;
     }
 
     private static long bytesOfferedBehindBlockedHub(int writers) {

@@ -142,8 +142,8 @@ final class Hub {
 
     /** Random writers put at a steady rate, and every reader always waits. */
     Cost run(int ticks) {
-        List<Service> writers = shape.spreads() ? atHub : members;
-        List<Service> readers = shape.spreads() ? members : atHub;
+        List<Service> writers = writers();
+        List<Service> readers = readers();
         allocatedBytes = 0;
         cpuNanos = 0;
         cluster.host(0).receivedBytes = 0;
@@ -157,6 +157,26 @@ final class Hub {
         long puts = (long) ticks * shape.putsInATick;
         long all = THREADS.getCurrentThreadAllocatedBytes() - allBefore;
         return new Cost(allocatedBytes / puts, cluster.host(0).receivedBytes / puts, cpuNanos / puts, all / puts);
+    }
+
+    /** Whether a new item reaches every reader, with a new client at the hub. */
+    boolean passesAnItem() {
+        atHub.forEach(service -> service.session.close());
+        atHub.clear();
+        atHub.add(cluster.open("hub", "newcomer"));
+        Value item = Value.json("{\"tonnes\":1,\"pad\":\"unlike the others\"}");
+        readers().forEach(Service::take);
+        writers().getFirst().put(item);
+        cluster.run(500);
+        return readers().stream().allMatch(reader -> reader.taken.contains(item));
+    }
+
+    private List<Service> writers() {
+        return shape.spreads() ? atHub : members;
+    }
+
+    private List<Service> readers() {
+        return shape.spreads() ? members : atHub;
     }
 
     /** What the hub's leader keeps beyond a new one, which has heard no offer. */

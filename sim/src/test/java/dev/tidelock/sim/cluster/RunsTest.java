@@ -156,7 +156,8 @@ class RunsTest {
         Seeds seeds = Seeds.run(Simulation::runStraight, 1, 100);
 
         assertThat(seeds.failures()).isEmpty();
-        assertThat(List.of("runs", "prepared_runs", "split_prepares", "split_decisions", "prefixes_inside_runs"))
+        assertThat(seeds.totals().get("runs")).isGreaterThan(500);
+        assertThat(List.of("prepared_runs", "split_prepares", "split_decisions", "prefixes_inside_runs"))
                 .allSatisfy(counter ->
                         assertThat(seeds.totals().get(counter)).as(counter).isPositive());
     }

@@ -76,10 +76,10 @@ class SimulationTest {
 
     @Test
     void promisesHoldWhereAllFeaturesMeet() {
-        Seeds seeds = Seeds.run(Simulation::runMixed, FIRST, SEEDS / 15);
+        Seeds seeds = Seeds.run(Simulation::runMixed, FIRST, SEEDS / 9);
 
         assertThat(seeds.failures()).isEmpty();
-        assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS / 15 * 95 / 100);
+        assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS / 9 * 95 / 100);
         assertThat(seeds.totals()).containsKeys("max-bytes is reached", "disk is full");
     }
 
