@@ -1,6 +1,7 @@
 package dev.tidelock.automaton.cel;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.Value;
@@ -107,6 +108,13 @@ class CoherenceTest {
     void indexing(String text) {
         assertThat(wrongPairs(NUMBERS, (a, b) -> holds(text, a, b), sign -> sign == 0))
                 .isEmpty();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void anIndexKeepsEveryDigit() {
+        Object found = holds("{b: 'a'}[?a].hasValue()", Value.json("0.99999999999999999999"), Value.json("1"));
+        assertThatThrownBy(() -> assertThat(found).isNotEqualTo(true)).isInstanceOf(AssertionError.class);
     }
 
     @Test
