@@ -277,9 +277,9 @@ An independent model that wrote none of the changes read them. No test file was 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `RandomRewiringTest` | It excused a missing copy at a reader that an earlier change had added. | Looser, and the old one was not wrong. REWIRING |
-| `verify`, totals | Any total that starts with an item could be emptied. | Looser than needed. TOTALS |
-| `ProgressOracle` | It excuses pushes at `max-bytes`. | As strict without limits, but seeds with limits took the place of others. MIXED |
+| `RandomRewiringTest` | It excused a missing copy at a reader that an earlier change had added. | Looser, and the old one was not wrong. The old rule is back, and such a change is refused again. |
+| `verify`, totals | Any total that starts with an item could be emptied. | Looser than needed. It now follows the first item. |
+| `ProgressOracle` | It excuses pushes at `max-bytes`. | As strict without limits, but seeds with limits took the place of others. As many run without limits again. |
 | `InheritanceTest` | Most refusals share one text. | As strict for safety. It no longer tells the causes apart. |
 | `KeyedTest`, leases | Its worker repeats takes that are answered `unknown`. | It changed with [the product](workers.md#a-silent-worker), and its times and assertions are the same. The manual now has that answer. |
 | `BlameTest.aRunningTotalIsNotBlamed` | Its total has two items. | Right. The lone item was at fault, and has a case of its own. |

@@ -14,7 +14,7 @@ The host took 2.5 cores away in 0.4.0's first run. In the other two misses the s
 
 ## With halts, proven refusals and growing patience
 
-The same command then ran for 0.4.0 and for 01136089. Later fixes have not been timed, and Quaymark has no `jobs`.
+The same command then ran for 0.4.0 and for 01136089. Quaymark has no `jobs`.
 
 | Run | 0.4.0: p50; p99 in ms | Held | With the fixes: p50; p99 | Held |
 |---|---|---|---|---|
@@ -23,3 +23,15 @@ The same command then ran for 0.4.0 and for 01136089. Later fixes have not been 
 | 3 | 27; 103 | No | 26; 70 | Yes |
 
 The processor time was 1,771 to 1,819 s before, and 1,793 to 1,817 s after. Again no cost showed.
+
+## With shelves, and timers that run through changes
+
+For c288c985 the host was busy. Each cell has p50 and p99 in ms, and then the seconds that the processors waited for the host.
+
+| Run | 0.4.0 | With the fixes |
+|---|---|---|
+| 1 | 42; 125; 172 | 173; 18,874; 393 |
+| 2 | 565; 18,481; 617 | 36; 116; 8 |
+| 3 | 33; 124; 9 | 30; 75; 4 |
+
+Only the last was held. The three calm runs took 1,649 s of processor time before, and 1,652 and 1,671 s after, so these runs show no cost, and rule out little.

@@ -39,7 +39,7 @@ A worker renews at a third of the lease, so a job comes back no sooner than two 
 
 That never acts before a ping is 150 ms overdue, and needs pings and a ticket that it can read. So the engine has a rule of its own, with no timer:
 **when a lease ends, the takes of the client that got the job are answered `unknown` and withdrawn**, before the job is offered again. A live client repeats them.
-`Holders` learns that client from the step. If it cannot, as after a failover or behind a buffer, it asks all library workers of its shard.
+`Holders` learns that client from the step. If it cannot, as after a failover or behind a buffer, it [asks nobody](bugs/expiry-withdraws-others-takes.md).
 
 | Option | Verdict |
 |---|---|
@@ -47,11 +47,11 @@ That never acts before a ping is 150 ms overdue, and needs pings and a ticket th
 | The holder's rule alone | When a site is cut off, each of its workers would cost the job a try. So `WorkerWatch` stays. |
 | Include a client that takes one at a time | Take two runs: it gets a job, sends its next take, and then either waits, having given the job up, or freezes. The servers get the same bytes. Only an `unknown` would tell them apart, and in the first run that is the ordinary way to get a retry. |
 
-A named client's saved takes are left alone, since it may only read a copy of `work` behind a `lossy`. Withdrawing them and awaiting their repeat was built first. It broke the promise of how
+Saved takes are left alone, since their client may only read a copy of `work` behind a `lossy`. Withdrawing them and awaiting their repeat was built first. It broke the promise of how
 a saved request ends, and `SavedRequestOracle` failed (`polled 417`).
 
 Left: that one-at-a-time client costs a second try. A port on another shard hears of no expiry, which would need a new message, so it has only `WorkerWatch`.
-Behind a buffer, or after a failover, only a library's worker is found.
+So has one behind a buffer, or after a failover.
 
 ## Numbers
 

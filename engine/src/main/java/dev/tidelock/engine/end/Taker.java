@@ -1,7 +1,6 @@
 package dev.tidelock.engine.end;
 
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 
 /** A client that may hold a job, as the job's buffer sees it. */
 public interface Taker {
@@ -12,8 +11,5 @@ public interface Taker {
     interface Port {
         /** Tells of each take that gets an item in a single step, with that step's id. */
         void watchTakes(ObjLongConsumer<Taker> watcher);
-
-        /** Those that can be asked again unnoticed, since they repeat by themselves and no step relies on their absence. */
-        Stream<Taker> workers();
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidelock.engine.keyed;
 
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.end.Taker;
 import dev.tidelock.model.End;
@@ -15,19 +14,15 @@ import java.util.stream.Stream;
 
 /** Finds out which clients a step gave a job to, and keeps them from its next attempt if its lease ends. Nothing of it is saved. */
 final class Holders {
-    private final List<OwnEnd> ends;
 
     /** The takers of each job that steps have taken and that is not leased yet, oldest first. */
     private final Deque<List<Taker>> taken = new ArrayDeque<>();
 
     private final Set<Taker> suspects = new LinkedHashSet<>();
-    private boolean suspectsAllWorkers;
     private List<Taker> latest = new ArrayList<>(1);
     private long latestStepId;
 
-    /** @param ends the part's */
-    Holders(Region work, List<OwnEnd> ends) {
-        this.ends = ends;
+    Holders(Region work) {
         outputs(work.own.ends)
                 .forEach(port ->
                         port.watchTakes((taker, stepId) -> takersIn(stepId).add(taker)));
@@ -44,19 +39,14 @@ final class Holders {
 
     void noteExpiry(List<Taker> takers) {
         suspects.addAll(takers);
-        suspectsAllWorkers |= takers.isEmpty();
     }
 
     /** To be called before the expired jobs are offered again. */
     void askSuspectsAgain() {
-        if (suspectsAllWorkers) {
-            outputs(ends).flatMap(Taker.Port::workers).forEach(suspects::add);
-        }
         if (!suspects.isEmpty()) {
             suspects.forEach(Taker::askAgain);
             suspects.clear();
         }
-        suspectsAllWorkers = false;
     }
 
     private static Stream<Taker.Port> outputs(List<? extends LiveEnd> ends) {

@@ -10,7 +10,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
-import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
@@ -177,7 +176,7 @@ final class Jobs implements Kind {
     /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
     private boolean offersAreOutdated;
 
-    Jobs(Primitive.Jobs definition, Table table, List<OwnEnd> ends) {
+    Jobs(Primitive.Jobs definition, Table table) {
         this.definition = definition;
         this.table = table;
         keys = definition.key().isEmpty() ? null : new Keys(definition.key());
@@ -185,7 +184,7 @@ final class Jobs implements Kind {
         inlet = table.queues.get(IN);
         results = table.queues.get(RESULT);
         work = table.queues.get(WORK);
-        holders = new Holders(work.outer.region, ends);
+        holders = new Holders(work.outer.region);
         cache = new DeepReader(inlet, table.part);
         resultCache = new DeepReader(results, table.part);
         table.cursor = Math.max(table.cursor, inlet.items.start());

@@ -91,7 +91,7 @@ public final class KeyedBuffer extends Region {
                     hide(store.inner.get(queues.size()))));
         }
         table = new Table(store, part, queues, this::stir);
-        kind = Kind.of(table, ends);
+        kind = Kind.of(table);
         rightOfWay = new RightOfWay(
                 IntStream.range(0, store.inputs())
                         .filter(kind::takesResults)

@@ -2,10 +2,8 @@ package dev.tidelock.engine.keyed;
 
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.Coupling;
-import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +24,11 @@ interface Kind {
     /** It looks again this soon, while a queue {@linkplain Queue#awaitsSealing awaits sealing}. */
     long SEALING_NANOS = 5_000_000;
 
-    static Kind of(Table table, List<OwnEnd> ends) {
+    static Kind of(Table table) {
         return switch (table.store.definition) {
             case Primitive.Delay delay -> new Delay(delay, table);
             case Primitive.Join join -> new Join(join, table);
-            case Primitive.Jobs jobs -> new Jobs(jobs, table, ends);
+            case Primitive.Jobs jobs -> new Jobs(jobs, table);
         };
     }
 

@@ -28,6 +28,6 @@ record JobHolder(PortEnd port, int laneId, boolean askedAhead) implements Taker 
 
     /** A client that takes one at a time has given the job up, or has moved on. One whose takes are saved may only have read a copy. */
     private boolean isSuspect(ClientLane lane) {
-        return EphemeralNames.isEphemeral(lane) || ((askedAhead || lane.waiting.count() > 1) && !port.savesRequests());
+        return !port.savesRequests() && (EphemeralNames.isEphemeral(lane) || askedAhead || lane.waiting.count() > 1);
     }
 }

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
@@ -221,13 +220,6 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     @Override
     public void watchTakes(ObjLongConsumer<Taker> watcher) {
         onTake.add(watcher);
-    }
-
-    @Override
-    public Stream<Taker> workers() {
-        return lanes().stream()
-                .filter(lane -> !savesRequests() && lane.position() > 1 && EphemeralNames.isEphemeral(lane))
-                .map(lane -> new JobHolder(this, lane.id, true));
     }
 
     @Override
