@@ -288,7 +288,9 @@ An independent model that wrote none of the changes read them. No test file was 
 | `SilentWorkerTest` (new) | Its case of saved takes is expected to fail. | It demanded a withdrawal that the promises forbid. It now asserts the harm. |
 | `killed_workers_leave_nothing` | It waits out a lease. | The old one relied on a change that cut leases short. As the reviewer asked, it now checks the names before that wait. |
 
-SIMULATION
+`SimulationTest` failed because no leader of its 5,000 seeds fell at one rare moment of a withdrawal. Running further seeds was tried first, and an independent reader called that looser.
+As that reader advised, the test is as it was, and `Nemesis` aims at those moments four times as often. Nobody else has checked that change, or the two cases of `SilentWorkerTest` that are
+[expected to fail](bugs/expiry-withdraws-others-takes.md) since part of their fix was undone.
 
 ## The gaps before 0.4.0
 
@@ -301,5 +303,5 @@ Another independent model read what 37dfdb1d..25f353e0 and 0e0e013b..b2ba1930 ch
 | `describe_shows_undeployed_connector` | It accepts an old answer that is marked `unconfirmed` (80e029a2). | So by a documented rule. It is now a guard. |
 | `SavedOrderTest`, `ChangeTest` | Streams' order left them (34a6fb11). | `change_reorders_streams` has it, and is now a guard. |
 | `ChangeUnderFaultsTest` | Two forced undeploys run `recover` first (fcaacb83). | Still looser. |
-| `RunsTest`, `FoldsTest` | One run in place of over 500 (57edca1c); no item after an election (8d2af728). | RUNS |
+| `RunsTest`, `FoldsTest` | One run in place of over 500 (57edca1c); no item after an election (8d2af728). | Both are restored. |
 | `WaitBound`, `ProgressOracle` | They excused stalled reads, and a nearly full join. | The first was narrowed and is right. The second is gone. |

@@ -15,7 +15,10 @@ final class Nemesis {
     private static final List<Consumer<Client>> CLIENT_TROUBLES = List.of(
             Client::disconnect, Client::vanish, Client::die, Client::cancel, Client::repeatElsewhere, Client::retire);
 
-    private static final List<String> MOMENTS = List.copyOf(Moments.all());
+    /** Few runs withdraw a saved request, so those moments are aimed at more often. */
+    private static final List<String> MOMENTS = Moments.all().stream()
+            .flatMap(moment -> Collections.nCopies(moment.startsWith("withdrawal") ? 4 : 1, moment).stream())
+            .toList();
 
     private final World world;
     private final SplittableRandom random;

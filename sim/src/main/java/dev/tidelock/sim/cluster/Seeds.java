@@ -54,7 +54,7 @@ public final class Seeds {
         return seeds;
     }
 
-    void runAll(LongFunction<Simulation.Summary> simulation, long first, long count) {
+    private void runAll(LongFunction<Simulation.Summary> simulation, long first, long count) {
         LongStream.range(first, first + count).parallel().forEach(seed -> runOne(simulation, seed));
     }
 

@@ -15,15 +15,10 @@ class SimulationTest {
     @Test
     void promisesHoldUnderFaultsAndEveryRarePathRuns() {
         Seeds seeds = Seeds.run(FIRST, SEEDS);
+        System.out.println(seeds);
+
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS * 98 / 100);
-
-        // The rarest moments come in about one seed of a thousand, and every change to the engine draws them anew.
-        if (!seeds.totals().keySet().containsAll(Moments.all())) {
-            seeds.runAll(Simulation::run, FIRST + SEEDS, SEEDS);
-        }
-        System.out.println(seeds);
-        assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.totals())
                 .containsKeys(Moments.all().toArray(String[]::new))
                 .containsKeys(
