@@ -4,7 +4,8 @@
 A text, "x", is put into a component's cell, and the transformer behind it doubles numbers. After a take has met it,
 1 is put, and a reader must get 2. `--shape shift` is a buffer of two cells, whose item moves from the first to the
 second. `--shape readwrite` is the library's, which takes its first item as it is. `--control` leaves the "x" out.
-`--restart` stops and starts the server while it holds the "x".
+`--restart` stops and starts the server while it holds the "x". With `--parsed`, the transformer also accepts a
+text of digits.
 """
 
 from harness.cluster import Cluster, Verdict, options, require, run, say, until
@@ -19,10 +20,11 @@ SHAPES = {"shift": ("shift(in, m)", SHIFT), "readwrite": ('readwrite<"a + b">(m,
 
 
 def case() -> Verdict:
-    args = options(shape=tuple(SHAPES), control=False, restart=False)
+    args = options(shape=tuple(SHAPES), control=False, restart=False, parsed=False)
+    doubled = "int(value) * 2" if args.parsed else "value * 2"
     store, parts = SHAPES[args.shape]
     with Cluster(1, heap="256m") as c:
-        c.deploy("c", f'(in, out) {{ {store} transformer<"value * 2">(m, out) }}', parts=parts)
+        c.deploy("c", f'(in, out) {{ {store} transformer<"{doubled}">(m, out) }}', parts=parts)
         if not args.control:
             c.put("c/in", "bad", 1, "x").check()
         if args.restart:

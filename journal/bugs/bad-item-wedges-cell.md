@@ -12,7 +12,7 @@ Snapshots keep it in a field that 0.4.0 reads and ignores, so no format level is
 | Option | Verdict |
 |---|---|
 | A cell holds items if a rule fills it when empty | Built. It passed the script, but a read that divides by a total of 0 erased that total again. |
-| The first item goes at any failure | An early read of `6 / total` or `list[2]` would take a good item out of the sum. So a reader's failures of range wait. |
+| The first item goes at any failure | An early read of `6 / total` or `list[2]` would take a good item out of the sum. So a reader condemns it [only for its type or fields](early-take-drops-good-first-item.md). |
 | The first item goes after ten refused puts, as in a buffer | Ten texts would replace a good `1`, and then make a total of their own. |
 
 `verify` follows by itself whether the content is still the first (`FirstItems`), and rejects a history in which a later total goes.

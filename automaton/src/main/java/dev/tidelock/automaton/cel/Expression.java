@@ -34,8 +34,12 @@ public final class Expression {
 
     private static final Set<CelKind> SCALARS = EnumSet.of(CelKind.BOOL, CelKind.INT, CelKind.DOUBLE, CelKind.STRING);
     private static final Set<CelKind> BEYOND_JSON = EnumSet.of(CelKind.TIMESTAMP, CelKind.DURATION, CelKind.BYTES);
-    private static final Set<CelErrorCode> OUT_OF_RANGE =
-            EnumSet.of(CelErrorCode.DIVIDE_BY_ZERO, CelErrorCode.NUMERIC_OVERFLOW, CelErrorCode.INDEX_OUT_OF_BOUNDS);
+    private static final Set<CelErrorCode> WRONG_SHAPE =
+            EnumSet.of(CelErrorCode.OVERLOAD_NOT_FOUND, CelErrorCode.ATTRIBUTE_NOT_FOUND);
+
+    /** How the errors of type begin that have no code. */
+    private static final List<String> WRONG_TYPE =
+            List.of("Expected boolean value", "Unexpected iter_range type", "List elements must be");
 
     /** What is done with a result, on the stack that suits its depth. */
     private interface Finish<T> {
@@ -189,9 +193,9 @@ public final class Expression {
             if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
                 return truth;
             }
-            throw new ExpressionException(text, "the result is neither true nor false");
+            throw ExpressionException.wrongShape(text, "the result is neither true nor false");
         } catch (IOException e) {
-            throw failure(e);
+            throw unreadable(e);
         } finally {
             effort.leave();
         }
@@ -254,8 +258,12 @@ public final class Expression {
         try {
             return Items.tree(item);
         } catch (IOException e) {
-            throw failure(e);
+            throw unreadable(e);
         }
+    }
+
+    private ExpressionException unreadable(IOException cause) {
+        return ExpressionException.wrongShape(text, String.valueOf(cause.getMessage()));
     }
 
     private <T> T run(Effort effort, Map<String, Object> bindings, Finish<T> finish) throws ExpressionException {
@@ -289,9 +297,12 @@ public final class Expression {
             };
         }
         return new ExpressionException(
-                text,
-                reason,
-                null,
-                cause instanceof CelEvaluationException failed && OUT_OF_RANGE.contains(failed.getErrorCode()));
+                text, reason, null, cause instanceof CelEvaluationException failed && isWrongShape(failed));
+    }
+
+    private static boolean isWrongShape(CelEvaluationException failed) {
+        return WRONG_SHAPE.contains(failed.getErrorCode())
+                || (failed.getCause() instanceof IllegalArgumentException objection
+                        && WRONG_TYPE.stream().anyMatch(String.valueOf(objection.getMessage())::startsWith));
     }
 }

@@ -13,30 +13,30 @@ public final class ExpressionException extends Exception {
     /** The one field of its item that a check has turned down, if there is one. */
     final @Nullable String field;
 
-    private final boolean outOfRange;
+    private final boolean wrongShape;
 
     public ExpressionException(String expression, String cause) {
-        this(expression, cause, null);
+        this(expression, cause, null, false);
     }
 
-    ExpressionException(String expression, String cause, @Nullable String field) {
-        this(expression, cause, field, false);
-    }
-
-    ExpressionException(String expression, String cause, @Nullable String field, boolean outOfRange) {
+    ExpressionException(String expression, String cause, @Nullable String field, boolean wrongShape) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
         this.field = field;
-        this.outOfRange = outOfRange;
+        this.wrongShape = wrongShape;
+    }
+
+    static ExpressionException wrongShape(String expression, String cause) {
+        return new ExpressionException(expression, cause, null, true);
     }
 
     public String description() {
         return String.valueOf(getMessage());
     }
 
-    /** Whether its values had the right types and fields, as in a division by 0. */
-    public boolean isOutOfRange() {
-        return outOfRange;
+    /** Whether it shows that a value has the wrong type or lacks a field. */
+    public boolean isWrongShape() {
+        return wrongShape;
     }
 
     boolean isTooCostly() {

@@ -61,13 +61,13 @@ final class Blame {
     }
 
     /**
-     * The total that is still only its first item, and is at fault without any other item, or none. One that is merely too small or too
-     * large for a reader stays, since the next item may mend that.
+     * The total that is still only its first item, and is at fault without any other item, or none. A reader condemns it only for a wrong
+     * type or a missing field, since the next item may mend anything else.
      */
     private int badFirstItem(Evaluation failed) {
         IntPredicate mayGo = cell -> circuit.startsWithItem(cell)
                 && ends().hasFirstContent(cell)
-                && (!failed.failure().isOutOfRange() || wouldAddTo(failed.atom(), cell));
+                && (failed.failure().isWrongShape() || wouldAddTo(failed.atom(), cell));
         if (read(failed).state.stream().noneMatch(mayGo)) {
             return Circuit.NONE;
         }

@@ -490,6 +490,47 @@ class BlameTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            value.slice(0, 2); [1]; [2]; [1,2]
+            value.substring(0, 2); 'a'; 'b'; 'ab'
+            100.0 / (value - 1.0); 1.0; 2.0; 50.0
+            math.sqrt(value); -1; 5; 2.0
+            int(value); '-'; '1'; -1
+            """)
+    void aFirstItemStaysIfTheNextMayMendIt(String reader, String first, String second, String result) {
+        Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));
+        booking.free(first);
+
+        booking.request(second, 1);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+        assertThat(booking.booked.taken).contains(value(result));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            value.x; {}
+            value.x; 1
+            value.x; null
+            value[0]; 1
+            value.map(x, x); 1
+            value.slice(0, 2); 'a'
+            value ? 1 : 2; 'a'
+            value && true; 'a'
+            value > 1; 'a'
+            math.sqrt(value); 'a'
+            size(value); 1
+            """)
+    void aFirstItemOfTheWrongShapeGoes(String reader, String first) {
+        Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));
+
+        booking.free(first);
+        booking.cluster.run(100);
+
+        assertThat(booking.deadLetters.taken).as(reader).containsExactly(value(first));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void onceAnItemIsAddedTheTotalStays(int puts) {
         var cluster = new Lockstep("(free, request, c) { " + DOUBLED_TOTAL + " }", "c=1");
