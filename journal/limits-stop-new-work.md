@@ -19,7 +19,7 @@ milliseconds after a change, and parts tell each other of their ways along with 
 | Dead letters | They always get in. The buffers that they come from are enclosed once they have grown by an eighth of the limit since it was reached, or fill it alone. |
 | A `join` | Partners get in. The queues before a long join stay open for them, so only a loop through the join may open more groups. |
 | A `jobs` | Results get in. Jobs are offered until the connector is an eighth and 4 MiB over its limit. |
-| Steps that multiply or enlarge items | A long buffer that leads only to readers closes to all at twice the limit and 8 MiB. [Any other](bugs/growing-items-stop-at-ceiling.md) closes only when the disk allows a buffer under 16 MiB. |
+| Steps that multiply or enlarge items | Long buffers close to all at twice the limit and 8 MiB, or when the disk allows a buffer under 16 MiB. That [can stop a connector](bugs/growing-items-stop-at-ceiling.md). |
 
 ## Options
 

@@ -5,10 +5,9 @@
 **Cause.** At twice `--max-bytes` and 8 MiB, every long buffer closed to all steps. That is harmless if a reader can shorten the buffer. In a loop, or before a
 channel that waits for a partner, only the closed step could.
 
-**Fix.** That ceiling spares a buffer that leads to a long one, itself included, or to a `join` or a channel that combines items. `Routes` finds them, also across shards.
+**Still open.** Raise the limit, or purge the buffer.
 
-**Cost.** Writers are still held back, but only the disk bounds a loop that multiplies its items for ever. No rule can tell it from one that is about to end.
+**Tried and undone.** The ceiling spared each buffer that leads to a long one, itself included, or to a `join` or a channel that combines items. All 100 items came out, but
+[the limit no longer bounded a loop that multiplies its items](growing-loop-ignores-max-bytes.md). No rule can tell such a loop from one that is about to end, and a full disk harms other connectors too.
 
-**Not chosen.** With no ceiling at all, a queue before a topic of 100 absent subscribers would grow to 100 times the limit, though it can safely wait.
-
-**Test.** `TinyLimitsTest.itemsThatGrow…`, with a loop, a loop through a delay, a pairing, and a queue that must still wait.
+**Test.** `TinyLimitsTest.itemsThatGrowAreNotHeldBackWhereNoReaderCouldHelp` is expected to fail, with a loop, a loop through a delay, and a pairing.

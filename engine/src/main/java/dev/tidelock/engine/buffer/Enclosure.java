@@ -1,7 +1,6 @@
 package dev.tidelock.engine.buffer;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.part.BacklogQuota;
 import dev.tidelock.engine.part.LivePart;
@@ -64,7 +63,6 @@ final class Enclosure {
             quota.setMarks(found.marks());
         }
         enclosed = isAtLimit ? found.holders() : Set.of();
-        quota.exemptFromCeiling(Sets.union(found.holders(), found.needPartners()));
         for (OwnEnd end : ends) {
             if (!end.kind().port()) {
                 end.enclose(enclosed.contains(Buffer.nameAt(end.definition.name())));

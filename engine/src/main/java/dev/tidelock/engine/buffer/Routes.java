@@ -32,17 +32,12 @@ final class Routes {
         BEFORE_LETTERS,
         AFTER_BACKLOG,
         AFTER_JOIN,
-        BEFORE_BACKLOG,
-        /** Its items may have to wait for others. */
-        BEFORE_MEETING
+        BEFORE_BACKLOG
     }
 
-    /**
-     * @param needPartners the holders whose items may have to wait for others further on
-     * @param marks for the other parts
-     */
-    record Found(Set<String> holders, Set<String> needPartners, List<String> marks) {
-        static final Found NONE = new Found(Set.of(), Set.of(), List.of());
+    /** @param marks for the other parts */
+    record Found(Set<String> holders, List<String> marks) {
+        static final Found NONE = new Found(Set.of(), List.of());
     }
 
     private static final class Place {
@@ -63,9 +58,6 @@ final class Routes {
     private final Map<String, Holder> holders = new LinkedHashMap<>();
     private final Set<Place> exits = new HashSet<>();
     private final Set<String> joins = new HashSet<>();
-
-    /** The inputs of channels that take several items in one step, or in an order of their own. */
-    private final List<Place> meetings = new ArrayList<>();
 
     /** By a name that the other part has too. */
     private final Map<String, Place> shared = new LinkedHashMap<>();
@@ -132,16 +124,9 @@ final class Routes {
                         .filter(earlier -> !longJoins.contains(place) || earlier.marks.contains(Mark.AFTER_JOIN)));
         Set<String> found = holdersWith(Set.of(Mark.AFTER_BACKLOG, Mark.BEFORE_BACKLOG));
         found.addAll(shedding);
-        spread(
-                Mark.BEFORE_MEETING,
-                Stream.concat(meetings.stream(), entrances(joins.stream())),
-                heard,
-                place -> place.previous.stream());
-        Set<String> needPartners = holdersWith(Set.of(Mark.BEFORE_MEETING));
-        needPartners.addAll(joins);
         List<String> marks = new ArrayList<>();
         shared.forEach((name, place) -> place.marks.forEach(mark -> marks.add(text(mark, name))));
-        return new Found(found, needPartners, marks);
+        return new Found(found, marks);
     }
 
     private Stream<Place> entrances(Stream<String> names) {
@@ -208,9 +193,6 @@ final class Routes {
             } else if (!takesResults(atom.primitive())) {
                 atom.outputs().forEach(node -> channel.leadTo(nodes.get(node)));
             }
-            if (takesSeveral(atom)) {
-                atom.inputs().forEach(node -> meetings.add(nodes.get(node)));
-            }
             if (mayFail(atom.primitive())) {
                 channel.leadTo(failures);
             }
@@ -241,13 +223,6 @@ final class Routes {
     /** A result ends work, so its way stays open. */
     private static boolean takesResults(Primitive channel) {
         return channel instanceof Primitive.InletCheck(Primitive.Jobs _, int input) && input == Primitive.Jobs.RESULT;
-    }
-
-    private static boolean takesSeveral(Fragment.Atom atom) {
-        return atom.primitive() instanceof Primitive.Rules rules
-                ? rules.rules().stream().anyMatch(rule -> rule.inputs().size() > 1)
-                        || (atom.inputs().size() > 1 && !atom.cells().isEmpty())
-                : atom.inputs().size() > 1;
     }
 
     private static boolean mayFail(Primitive channel) {

@@ -8,12 +8,10 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Items;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Chore;
-import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Part;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,6 @@ public final class BacklogQuota {
     private long bufferDiskBytes = Long.MAX_VALUE;
     private boolean lacksDisk;
     private List<String> marks = List.of();
-    private Set<String> exempt = Set.of();
 
     // What the other parts last said.
     private long othersBytes;
@@ -167,14 +164,7 @@ public final class BacklogQuota {
 
     /** Whether that buffer takes no item at all. Only steps that multiply or enlarge items bring a connector so far. */
     public boolean isOverdrawn(EndStore buffer) {
-        return (isPast(mostBytesForMoves, buffer)
-                        && !exempt.contains(Buffer.nameAt(buffer.end().name())))
-                || fillsDisk(buffer.items());
-    }
-
-    /** Names the buffers that a reader may be unable to shorten. Only a full disk {@linkplain #isOverdrawn closes} those. */
-    public void exemptFromCeiling(Set<String> buffers) {
-        exempt = buffers;
+        return isPast(mostBytesForMoves, buffer) || fillsDisk(buffer.items());
     }
 
     private boolean isPast(long connectorBytes, EndStore buffer) {
