@@ -23,4 +23,4 @@ No rule both bounds the wait of an enabled step and serves every request whose s
 
 The readers can repeat this with the roles swapped, for ever. Any number of round trips is such a B, so patience cannot fit within the bound on waiting. And some B must be chosen, since an enabled step must complete in bounded time. It is one minute.
 
-A rival's timeout is a B of its own: it must be answered in time, and may not be refused beside its partner. So within one fragment, a request that has timed out is not held back.
+A rival's timeout is a B of its own: it must be answered in time, and may not be refused beside its partner. So within one shard, a request that has timed out is not held back, and [a wait that delays its verdict ends](bugs/patience-leaves-timeout-unknown.md).

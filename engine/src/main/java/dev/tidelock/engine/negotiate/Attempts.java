@@ -78,6 +78,11 @@ final class Attempts {
         return found.stream().filter(left::get);
     }
 
+    /** Whether the last search found no step that may fire. */
+    boolean isExhausted() {
+        return exhausted;
+    }
+
     /** Whether the last search found no step, though it had every end that is within reach. */
     boolean isAtRest() {
         return exhausted && withheld.isEmpty() && left.isEmpty();

@@ -274,6 +274,9 @@ final class Closings {
         boolean lossy = port.definition.lossy();
         if (lossy && (!holds || port.uses > 0 || view.attempts.isAttempted(port.viewIndex))) {
             // Its home binds the takes, so any step that is under way may serve this one.
+            if (holds && port.uses == 0) {
+                view.waits.giveWay(List.of(port.viewIndex));
+            }
             return false;
         }
         if (port instanceof Fold) {
@@ -293,13 +296,20 @@ final class Closings {
                 var _ = isAboutToOffer(end, request.askedTicket);
             }
         }
-        return switch (chance) {
+        boolean hasNone = switch (chance) {
             case Prospects.Chance.NoCandidate _ -> true;
             case Prospects.Chance.RuledOut _ -> !view.attempts.isAttempted(port.viewIndex);
             case Prospects.Chance.Found(Prospects.Candidate step) ->
                 index == lane.cursor && isPassedOver(view, request, step, question);
             case Prospects.Chance.Undecided _ -> false;
         };
+        if (!hasNone && !(chance instanceof Prospects.Chance.Undecided)) {
+            view.waits.giveWay(
+                    chance instanceof Prospects.Chance.Found(Prospects.Candidate step)
+                            ? step.ends()
+                            : List.of(port.viewIndex));
+        }
+        return hasNone;
     }
 
     /** Whether the planner has seen all that the question did, and still found no step, as when this one is too large. */

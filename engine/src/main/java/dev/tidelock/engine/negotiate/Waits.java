@@ -265,6 +265,25 @@ final class Waits {
         return true;
     }
 
+    /**
+     * A request that has timed out gets no verdict while a step at those ends is undecided. Within one fragment, the waits that may be the
+     * cause give up.
+     */
+    void giveWay(List<Integer> ends) {
+        if (waits.isEmpty()
+                || !view.attempts.isExhausted()
+                || !ends.stream().allMatch(end -> view.end(end).piece.isOwn())) {
+            return;
+        }
+        waits.values().stream()
+                .distinct()
+                .filter(wait -> region.coordinatesOthers()
+                        ? ends.stream().anyMatch(wait.delayed::get)
+                        : !wait.delayed.isEmpty())
+                .toList()
+                .forEach(Wait::giveUp);
+    }
+
     private long inVainTicket(int end) {
         return inVain.getOrDefault(end, Long.MIN_VALUE);
     }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A put needs two buffers. Their readers take in turn, and rivals fill each place as it comes. */
 class TwoPartnersTest {
@@ -64,6 +65,33 @@ class TwoPartnersTest {
     @Test
     void evenIfItsPartnersComeOverAMinuteApart() {
         assertThatThrownBy(() -> itIsServedByDefault("", 130_000, 1_500_000)).isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out", "other"})
+    void aTimeoutBesideAStepThatIsHeldBackIsJudgedAtOnce(String port) {
+        Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
+                (both, in0, in1, other0, other1, out0, out1) {
+                  sync(both, out0) sync(in0, out0) sync(other0, out0)
+                  sync(both, out1) sync(in1, out1) sync(other1, out1)
+                }""", "");
+        List<Service> writers =
+                Stream.of("in0", "in1", "both").map(cluster::open).toList();
+        List<Service> readers = Stream.of("out0", "out1").map(cluster::open).toList();
+        int polls = 0;
+        for (int turn = 0; turn < 10; turn++) {
+            cluster.run(3000, () -> writers.forEach(writer -> writer.keepOpen(1)));
+            Service reader = readers.get(turn % 2);
+            reader.keepOpen(1);
+            cluster.run(100);
+            if (reader.completions() == turn / 2) {
+                Service poller = new Service(cluster, port + turn % 2, "poller" + polls++, false);
+                cluster.run(20);
+                poller.poll(0);
+                assertThat(poller.hears()).containsAnyOf("1 completed", "1 refused");
+            }
+        }
+        assertThat(polls).isPositive();
     }
 
     @ParameterizedTest
