@@ -14,7 +14,7 @@
 | Disks and recovery | 810,000 puts through power cuts, disk errors and full disks | 2 |
 | The clients again | Three libraries over TLS with tokens of 9 s, under kills, moves and cuts | 10 |
 | Halts, level 2, patience and first items | A rolling upgrade from 0.4.0 through `upgrade --finish`, with backups and restores | 4 |
-TESTERS
+| Closing writers, leases and the catalog's recovery | A mixed cluster with backups and 300 erased workers | 4 |
 
 Each bug has a page in [bugs/](bugs), or a line in the README. Many were caused by fixes.
 
@@ -31,7 +31,7 @@ The 600 that are no guards ran on a489420a, six at a time, at a load of 50 to 12
 |---|---|---|
 | `wiped_copy_fetches_backlog --way replace` | [A bug](bugs/failed-deletion-counts-as-bug.md) | Passed with its fix |
 | `killed_workers_leave_nothing --workers 10000` | [A wrong test](changed-tests.md) | Passed once mended |
-| `failover_many_clients` | 5.9 s | 7.5 s, and so failed again |
+| `failover_many_clients` | 5.9 s | 7.5 s, and 9.2 s on a quieter machine. It is now `open`. |
 | `absent_home_refounds_forgotten_shard` | The script gave up before its `recover` of the catalog had answered | Passed |
 | `even_overload_demotes_nobody` | One demotion, which is a known issue | Passed |
 | `one_address_serves_all --way balancer --hidden silent`, `slow_link_keeps_lead --fault thin`, `leader_hidden_from_clients` | 9 to 10 s | Passed |
