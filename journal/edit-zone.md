@@ -24,6 +24,7 @@ With only the first, an item ends as in the old connector, and with only the sec
 
 A reader's expression that can fail stops the item for all readers, so it counts for more. A longer wait is never ahead, a shorter one never behind, and a lease is no edit. So one new time is accepted in a loop too.
 A pair is one item, so an edit that copies reach only as a pair is not behind either. Ports may come and go at a running total.
+Credits that no reader or expression sees have no past once all are back: their buffer is then as the new connector would start it.
 
 An edit behind can also let later items pass held ones. So it is refused if it lies on the way to one of their readers, and their writers have a way round the holder to that reader. Lanes that a ring of tokens keeps in turn are excepted.
 

@@ -173,7 +173,7 @@ final class CarryOver {
         Match match = withChosenHeir(paired);
         Holder heir = match.heir();
         String holds = holds(before);
-        String objection = itemHistories.objection(match);
+        String objection = succession.hasAllCredits(match, contents(before)) ? null : itemHistories.objection(match);
         Optional<String> renamed = chosenHeir(before).filter(name -> !before.isNamed(name));
         if (renamed.isPresent() && (heir == null || !heir.isNamed(renamed.get()))) {
             losses.add(holds + ", and the new connector has no " + renamed.get() + " that is free for them");

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -136,6 +137,24 @@ class PartwayItemsTest {
                         .inheritance
                         .restarts())
                 .containsExactly("buffer y->c starts afresh, with 1 item");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sync | 2 | 0
+            sync | 1 | 1
+            filter<"value == 0"> | 2 | 1
+            """)
+    void creditsThatAreAllBackStopNoChange(String way, int credits, int losses) {
+        String window = "main(in, out) { sync(in, x) fifo1(x, y) fifo1(y, v) sync(v, out)"
+                + " fifofull<0>(v, r) fifofull<0>(r, k) %s(k, d) syncdrain(d, %s) }";
+
+        Bequest change = new Bequest(
+                Bequest.define(window.formatted(way, "x")),
+                name -> name.equals("v->k") ? Collections.nCopies(credits, "0") : List.of(),
+                Bequest.define(window.formatted(way, "y")));
+
+        assertThat(change.inheritance.losses()).hasSize(losses);
     }
 
     /** One item was held in the first buffer, so it has the number -1 there, and 0 in the second. */

@@ -78,6 +78,7 @@ final class Holders {
     /** The channels at which an item's value can decide where it goes, and all that lies before them. */
     private final BitSet beforeJudges;
 
+    private final BitSet beforeExpressions;
     private final List<Integer> judges = new ArrayList<>();
     private final Wiring wiring;
     private final Map<Integer, Primitive.Keyed> keyedBuffers = new HashMap<>();
@@ -107,6 +108,7 @@ final class Holders {
         totals = findTotals();
         ways = new Ways(graph);
         beforeJudges = graph.reach(judges, Direction.UP);
+        beforeExpressions = graph.reach(fallible.stream().boxed().toList(), Direction.UP);
         circuits = profile(early);
     }
 
@@ -140,6 +142,14 @@ final class Holders {
     /** As its label in the graph, but the same for all transformers that no item's route depends on. */
     long routingLabel(int vertex) {
         return transformers.get(vertex) && !beforeJudges.get(vertex) ? ANY_TRANSFORMER : graph.label(vertex);
+    }
+
+    /** Whether only the number of its items matters, since no reader and no expression sees them. */
+    boolean countsOnly(Profile profile) {
+        return profile.holder().kind() == End.Kind.POP
+                && profile.takes().isEmpty()
+                && !beforeJudges.get(profile.vertex())
+                && !beforeExpressions.get(profile.vertex());
     }
 
     boolean givesPairs(int vertex, int output) {

@@ -168,6 +168,20 @@ public final class Succession {
                         : zone.canBePassed(profile, heir, takingTurns.contains(holder)));
     }
 
+    /** Whether a holder with so many items is as its heir would start, for all that either connector can tell. */
+    public boolean hasAllCredits(Match match, long count) {
+        Profile profile = profiles.get(match.before());
+        if (profile == null || count != match.before().initial()) {
+            return false;
+        }
+        Profile heir = pairing.partner(profile);
+        return heir != null
+                && heir.holder().equals(match.heir())
+                && count == heir.holder().initial()
+                && old.countsOnly(profile)
+                && next.countsOnly(heir);
+    }
+
     /** Whether the circuit starts with other tokens than before, so that keeping the old ones would be wrong. */
     public boolean isReseeded(int circuit) {
         return reseeded.get(circuit);
