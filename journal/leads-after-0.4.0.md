@@ -53,7 +53,6 @@ These are from reading, unless a row says otherwise.
 | `Enclosure.leastLetterBytes` | It starts afresh at each failover, so dead letters may grow by an eighth of `--max-bytes` each time. | Fail over at the limit. |
 | `RivalWatch` | With one seed, any stranger that dials a member stops the catalog. | Reuse an address after a restore. |
 | `Renumbering.noteFork` | Two forks at one version of the catalog may skip step ids only once. | Recover twice without the catalog. |
-| `why`, `inspect` | Seen with a planted bug: they call a halted part's shard unreachable. | Halt one side of a cut. |
 | A token's expiry | A low put may pass a library's large high puts, whose repeats take several messages. | Let it expire while they wait. |
 | `Enclosure` | Seen in the simulator: a burst of bad puts got past `--max-bytes`. | Put without a pause. |
 | `Effect.Note` | After a step back to 0.4.0, notes may push real entries out of a port's 256 erased names. | Go back with many saved requests under tokens. |

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A `durability: site` queue is restored with all its copies at the site that `--site` names, and runs there alone.
 
-A cluster with too few machines gets it with copies elsewhere, and says so.
+A cluster with too few machines gets it with copies elsewhere, and says so. It can be purged there.
 """
 
 from pathlib import Path
@@ -33,6 +33,7 @@ def case() -> Verdict:
         back_up(folder)
         warned = "too few machines" in small.cli("restore", folder).check().text
         spread = small.drain("q/out")[0]
+        purged = small.cli("purge", "q", "in->out", "--yes")
         small.kill_everything()
 
         start(large, "abddd")
@@ -42,6 +43,8 @@ def case() -> Verdict:
         for server in 0, 1:
             large.stop(server, "kill")
         alone = large.drain("q/out", via=2)[0]
+    if purged.code != 0:
+        return False, purged.text
     right = warned and spread == alone == ITEMS and copies == ["s3", "s4", "s5"]
     return right, f"on {copies} the site alone gives {alone}; a small cluster gives {spread}, and warned: {warned}"
 

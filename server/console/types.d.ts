@@ -34,7 +34,7 @@ interface ConnectorStatus {
   state: string;
   ports: { name: string; operation: string }[];
   fragments: { server: string | null; copies: string[] }[];
-  buffers: { name: string; fill: number | null; capacity: number; fullness: number | null }[];
+  buffers: { name: string; fill: number | null; capacity: number; fullness: number | null; groups?: boolean }[];
   backlogs: Backlog[];
   problems: string[];
 }

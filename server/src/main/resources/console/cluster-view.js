@@ -66,6 +66,7 @@ function totals(status, old) {
   const up = status.servers.filter((server) => server.up).length;
   const buffers = status.connectors.flatMap((connector) => connector.buffers).filter((each) => !holdsDeadLetters(each));
   const items = figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0));
+  const units = buffers.some((buffer) => buffer.groups && buffer.fill) ? "items and groups" : "items";
   const [alive, leader] = isCutOff(status) ? ["in reach", "leader in reach"] : ["up", "leader"];
   const unknown = buffers.filter((buffer) => buffer.fill === null).length;
   return make(
@@ -80,10 +81,10 @@ function totals(status, old) {
     tile(figure(status.underReplicated), "shards short of a copy", status.underReplicated > 0 ? "warn" : ""),
     tile(figure(status.connectors.length), "connectors", ""),
     unknown === 0
-      ? tile(items, "items in buffers", "")
+      ? tile(items, `${units} in buffers`, "")
       : tile(
           items === "0" ? "Unknown" : `${items} or more`,
-          `items in buffers: ${counted(unknown, "buffer")} did not answer`,
+          `${units} in buffers: ${counted(unknown, "buffer")} did not answer`,
           "warn",
         ),
   );

@@ -53,7 +53,8 @@ class DeployTest {
 
         assertThat(first.ports()).containsExactly(new Port("in", "put"), new Port("out", "take"));
         assertThat(List.of(first.changed(), second.changed(), second.applied())).containsExactly(true, false, true);
-        assertThat(connector("twice").buffers()).containsExactly(new Status.BufferStatus("in->out", 1L, 8, 0.125));
+        assertThat(connector("twice").buffers())
+                .containsExactly(new Status.BufferStatus("in->out", 1L, 8, 0.125, false));
     }
 
     @Test

@@ -3,8 +3,10 @@ package dev.tidelock.cluster;
 import static dev.tidelock.cluster.TestCluster.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.api.Why;
 import dev.tidelock.model.Value;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.NoBugs;
@@ -36,6 +38,14 @@ class HaltsTest {
 
             assertThat(writer.putAt(2, 2)).isEqualTo("HALTED");
             assertThat(neighbour.put(1)).isEqualTo(TestClient.COMPLETED);
+            assertThat(cluster.admin()
+                            .inspect(new Inspect("faulty", 0, true, null, null))
+                            .unreachable())
+                    .singleElement()
+                    .asString()
+                    .contains("faulty is halted");
+            assertThat(cluster.admin().why(new Why("faulty/in")).causes())
+                    .allMatch(cause -> cause.text().startsWith("faulty is halted"));
             String leader =
                     Objects.requireNonNull(cluster.shardOf("sound", "in").leader());
             cluster.crash(leader);
@@ -57,6 +67,20 @@ class HaltsTest {
             assertThat(cluster.admin().undeploy(new Undeploy("faulty", true)).dropped())
                     .isEqualTo(2);
             assertThat(problems(cluster.status())).isEmpty();
+        }
+    }
+
+    @Test
+    @Tag(NoBugs.PLANTS_ONE)
+    void whyNamesAHaltBeyondACut(@TempDir Path directory) {
+        try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1")) {
+            cluster.deploy("faulty", "main(in, out) { sync(in, out) }", at("in", "a"), at("out", "b"));
+
+            breakUntilHalted(cluster, cluster.shardOf("faulty", "in").id());
+
+            assertThat(cluster.admin().why(new Why("faulty/out")).causes())
+                    .anyMatch(cause -> cause.text().startsWith("faulty is halted"))
+                    .noneMatch(cause -> cause.kind().equals("unreachable"));
         }
     }
 

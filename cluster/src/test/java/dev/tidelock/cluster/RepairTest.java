@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -211,6 +212,11 @@ class RepairTest {
             assertThat(cluster.admin().why(new Why("early/in")).causes())
                     .extracting(Why.Cause::kind)
                     .containsExactly(Why.OUTSIDE_SITE);
+
+            assertThat(new TestClient(cluster, "early", "in").put(1)).isEqualTo(TestClient.COMPLETED);
+            assertThat(cluster.admin().purge(new Purge("early", "in->out")).dropped())
+                    .isOne();
+            assertThat(cluster.status().connectors().getFirst().problems()).hasSize(1);
         }
     }
 }

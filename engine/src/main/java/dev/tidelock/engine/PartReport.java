@@ -42,6 +42,7 @@ public record PartReport(
      * @param clients of a port
      * @param closedToNewClients why a port turns new clients away; null if it does not
      * @param contents at a keyed buffer's first output, which reports for all of it: what it holds, in words
+     * @param groups whether {@code waiting} counts the groups of a join
      */
     public record EndReport(
             int region,
@@ -61,7 +62,8 @@ public record PartReport(
             @Nullable Long nextItem,
             List<ClientReport> clients,
             @Nullable String closedToNewClients,
-            @Nullable String contents) {}
+            @Nullable String contents,
+            boolean groups) {}
 
     /**
      * How a backlog stands.

@@ -355,7 +355,11 @@ final class Census {
         });
         Stream<Status.BufferStatus> buffers = layout.buffers().stream()
                 .map(buffer -> new Status.BufferStatus(
-                        buffer.name(), fills.of(layout, buffer), buffer.capacity(), fills.fullness(layout, buffer)));
+                        buffer.name(),
+                        fills.of(layout, buffer),
+                        buffer.capacity(),
+                        fills.fullness(layout, buffer),
+                        fills.countsGroups(layout, buffer)));
         List<BufferBacklog> backlogs = fills.backlogs(layout);
         Stream<String> problems = Streams.concat(
                 Stream.of(new PartId(deployment.name(), layout.id()))

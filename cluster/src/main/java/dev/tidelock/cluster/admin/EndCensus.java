@@ -4,14 +4,17 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ final class EndCensus {
     private final List<Layout.BufferPlace> filledCells = new ArrayList<>();
     private final Fills fills = new Fills();
     private final Set<Integer> silent;
+    private final Map<Integer, PartId> halted = new HashMap<>();
 
     EndCensus(Layout layout, Collection<Integer> shards, Calls calls, LeaderCalls leaders, Duration patience) {
         this.layout = layout;
@@ -37,6 +41,9 @@ final class EndCensus {
                         shard -> leaders.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), patience))
                 .forEach((shard, part) -> {
                     silent.remove(shard);
+                    if (part.halted() != null) {
+                        halted.put(shard, part.halted());
+                    }
                     part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
                     part.all().stream()
                             .filter(end -> end.kind() == End.Kind.CELL && end.waiting() > 0)
@@ -92,6 +99,17 @@ final class EndCensus {
     Double fullness(String buffer) {
         Layout.BufferPlace place = buffers.get(buffer);
         return place == null ? null : fills.fullness(layout, place);
+    }
+
+    Optional<String> whyHalted(int shard) {
+        return Optional.ofNullable(halted.get(shard)).map(PartId::whyHalted);
+    }
+
+    /** Of either half of that buffer. */
+    Optional<String> whyHalted(String buffer) {
+        return Optional.ofNullable(buffers.get(buffer))
+                .flatMap(place -> whyHalted(place.writer().shard())
+                        .or(() -> whyHalted(place.reader().shard())));
     }
 
     /** The shards that were asked and did not report their ends. */

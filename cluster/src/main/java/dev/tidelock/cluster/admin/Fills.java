@@ -33,6 +33,10 @@ final class Fills {
                 .flatMap(writing -> Stream.ofNullable(sides.get(new Side(layout.id(), buffer.name(), writing))));
     }
 
+    boolean countsGroups(Layout layout, Layout.BufferPlace buffer) {
+        return sidesOf(layout, buffer).anyMatch(Fill::groups);
+    }
+
     /** From 0 to 1; null if its items are not known. */
     @Nullable
     Double fullness(Layout layout, Layout.BufferPlace buffer) {

@@ -182,20 +182,17 @@ final class Inquiry {
                 .filter(cause -> cause.kind() == Explanation.Kind.UNREACHABLE)
                 .map(Explanation.Cause::shard)
                 .collect(Collectors.toSet());
+        Census census = Census.take(catalog, calls, serversOf(unreachable), false);
         Set<Integer> owners = Streams.concat(
                         layout.buffers().stream()
                                 .flatMap(buffer -> Stream.of(
                                         buffer.writer().shard(), buffer.reader().shard())),
                         causes.stream().map(Explanation.Cause::shard),
                         reached.stream().map(end -> end.place().shard()))
-                .filter(shard -> !unreachable.contains(shard))
+                .filter(shard ->
+                        !unreachable.contains(shard) || census.leader(shard).isPresent())
                 .collect(Collectors.toSet());
-        Set<String> doubted = serversOf(unreachable);
         return new Wording(
-                deployment,
-                catalog,
-                leaders,
-                new EndCensus(layout, owners, calls, leaderCalls, ASK_PATIENCE),
-                Census.take(catalog, calls, doubted, false));
+                deployment, catalog, leaders, new EndCensus(layout, owners, calls, leaderCalls, ASK_PATIENCE), census);
     }
 }

@@ -116,7 +116,7 @@ final class Inspector {
                         .filter(end -> end.kind().port())
                         .map(Inspector::clients)
                         .toList(),
-                inWords(Stream.concat(ends.silent().stream(), items.silent().stream())),
+                inWords(ends, Stream.concat(ends.silent().stream(), items.silent().stream())),
                 unconfirmed,
                 request.key() == null ? null : items.next());
     }
@@ -163,7 +163,7 @@ final class Inspector {
                 definition.plan().settings(),
                 nodes,
                 flows,
-                inWords(ends.silent().stream()),
+                inWords(ends, ends.silent().stream()),
                 Subject.connector(deployment.name()).versionIn(catalog),
                 unconfirmed);
     }
@@ -224,10 +224,13 @@ final class Inspector {
         return new EndCensus(layout, layout.shards(), calls, leaderCalls, PATIENCE);
     }
 
-    private List<String> inWords(Stream<Integer> silentShards) {
+    private List<String> inWords(EndCensus ends, Stream<Integer> silentShards) {
         return silentShards
                 .distinct()
-                .map(shard -> "shard " + shard + ", last led by " + leaders.lastKnown(shard))
+                .map(shard -> "shard " + shard
+                        + ends.whyHalted(shard)
+                                .map(cause -> ", where " + cause)
+                                .orElse(", last led by " + leaders.lastKnown(shard)))
                 .toList();
     }
 

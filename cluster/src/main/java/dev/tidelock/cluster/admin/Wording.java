@@ -41,6 +41,8 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
                 case NO_PUT, NO_TAKE, OVER_LIMIT, IN_DOUBT -> heldBack(cause, port);
                 case BUFFER_FULL ->
                     isOverLimit(cause.name()) ? List.of(overLimit(cause.name(), cause.shard())) : List.of();
+                case UNREACHABLE -> halt(ends.whyHalted(cause.shard()));
+                case HALF_CUT_OFF -> halt(ends.whyHalted(cause.name()));
                 default -> List.of();
             };
             worded.addAll(exact.isEmpty() ? List.of(word(cause)) : exact);
@@ -49,6 +51,11 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         Problems.outsideSite(catalog, deployment)
                 .forEach(text -> worded.add(new Why.Cause(Why.OUTSIDE_SITE, deployment.name(), null, text)));
         return worded.stream().distinct().toList();
+    }
+
+    private List<Why.Cause> halt(Optional<String> cause) {
+        return cause.map(text -> new Why.Cause("structure", deployment.name(), null, text)).stream()
+                .toList();
     }
 
     private Optional<Why.Cause> turnsClientsAway(String port, int shard) {

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -103,12 +104,13 @@ public record Status(@Nullable String connector) {
     /**
      * One buffer. Its figures are null if its shard did not answer.
      *
-     * @param fill its items
+     * @param fill its items, or with {@code groups} the groups of a join
      * @param fullness from 0 to 1: the greater of the shares of its places and of its bytes that are in use
      */
     public record BufferStatus(
             String name,
             @Nullable Long fill,
             int capacity,
-            @Nullable Double fullness) {}
+            @Nullable Double fullness,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean groups) {}
 }

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
+    /** @param upkeep whether the connector and its rules are those that run */
     private record Recipe(
             String name,
             Connector connector,
@@ -49,7 +50,8 @@ final class Deployer {
             String digest,
             Set<String> remoteSites,
             Overrides overrides,
-            List<Integer> preferredShards) {}
+            List<Integer> preferredShards,
+            boolean upkeep) {}
 
     private record Placed(Definition definition, Layout layout) {}
 
@@ -123,7 +125,8 @@ final class Deployer {
                 digest,
                 remoteSites,
                 running == null ? Overrides.NONE : new Overrides(request.keep(), request.drop(), null),
-                withBacklogs);
+                withBacklogs,
+                false);
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
@@ -342,7 +345,8 @@ final class Deployer {
                 running.digest(),
                 geography.remoteSites(),
                 overrides,
-                running.shards());
+                running.shards(),
+                true);
         writer.update(edit -> edit.put(new Deployment(
                 name,
                 Stage.FREEZING,
@@ -373,7 +377,8 @@ final class Deployer {
         if (RestoreMark.isUnfinished(edit.base())) {
             throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.UNFINISHED);
         }
-        Slots slots = new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites());
+        Slots slots =
+                new Slots(edit.base(), roster, recipe.name(), recipe.rules(), recipe.remoteSites(), recipe.upkeep());
         slots.prefer(recipe.preferredShards());
         Integer home = running == null ? null : slots.keep(running);
         boolean deadLetters =
@@ -381,7 +386,7 @@ final class Deployer {
         Plan plan;
         try {
             plan = Planner.plan(
-                    recipe.name(), edit.version(), recipe.connector(), recipe.rules(), slots.all(), home, deadLetters);
+                    recipe.name(), edit.version(), recipe.connector(), slots.rules, slots.all(), home, deadLetters);
         } catch (PlanException e) {
             throw new ClusterException(ClusterException.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
         }

@@ -23,19 +23,35 @@ import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that one deployment may use. Those with all copies at one site are made only if the plan takes them. */
 final class Slots {
+    /** The rules to plan by. */
+    final List<PlacementRule> rules;
+
     private final Catalog catalog;
+    private final boolean upkeep;
     private final Roster roster;
     private final List<ShardSlot> offered = new ArrayList<>();
     private final Map<Integer, Server> unmade = new HashMap<>();
 
-    /** The load of the connector named {@code replacing} is left out, since it is about to go. */
-    Slots(Catalog catalog, Roster roster, String replacing, List<PlacementRule> rules, Set<String> remoteSites) {
+    /**
+     * The load of the connector named {@code replacing} is left out, since it is about to go.
+     *
+     * @param upkeep whether it may stay as it runs, where the cluster can no longer meet its rules
+     */
+    Slots(
+            Catalog catalog,
+            Roster roster,
+            String replacing,
+            List<PlacementRule> rules,
+            Set<String> remoteSites,
+            boolean upkeep) {
         this.catalog = catalog;
         this.roster = roster;
+        this.upkeep = upkeep;
         offerExisting(replacing, remoteSites);
         PrimitiveIterator.OfInt ids = RepairPlan.freeIds(catalog, roster);
         rules.stream()
@@ -44,6 +60,16 @@ final class Slots {
                 .filter(Objects::nonNull)
                 .distinct()
                 .forEach(site -> offerUnmade(site, ids));
+        this.rules = upkeep ? rules.stream().map(this::asFarAsMet).toList() : rules;
+    }
+
+    private PlacementRule asFarAsMet(PlacementRule rule) {
+        Stream<String> durableSites = Stream.concat(
+                unmade.values().stream().map(Server::site),
+                catalog.dataShards().stream().filter(Shard::siteDurable).map(Shard::site));
+        return durableSites.anyMatch(site -> site.equals(rule.site()))
+                ? rule
+                : new PlacementRule(rule.nodes(), rule.site(), null, rule.spread());
     }
 
     List<ShardSlot> all() {
@@ -134,7 +160,9 @@ final class Slots {
                 ? List.of()
                 : running.layout().shards();
         for (Shard shard : usable) {
-            if (!sites.contains(shard.site())) {
+            boolean stays =
+                    upkeep && running != null && running.layout().shards().contains(shard.id());
+            if (!stays && !sites.contains(shard.site())) {
                 continue;
             }
             // A shard away from its home shares a server with another, so it is used only if its site has no better,
@@ -164,6 +192,9 @@ final class Slots {
                 active.stream().filter(server -> server.site().equals(site)).toList();
         // A site that does not exist is left to the planner, which names the sites that do.
         if (!there.isEmpty() && !areEnough(there, active)) {
+            if (upkeep) {
+                return;
+            }
             throw new ClusterException(
                     ClusterException.Kind.BAD_REQUEST,
                     "durability: site keeps three copies on different machines at site " + site + ", which has only "

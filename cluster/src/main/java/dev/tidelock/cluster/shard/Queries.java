@@ -46,7 +46,8 @@ public final class Queries {
     public record PartOf(int shard, long deployment) {}
 
     /** Empty if the part is not there. */
-    public record Ends(List<PartReport.EndReport> all) {}
+    public record Ends(
+            List<PartReport.EndReport> all, @Nullable PartId halted) {}
 
     /** See {@link Admin#streams}. */
     public record Streams(Map<String, Set<String>> byPort) {}
@@ -121,7 +122,8 @@ public final class Queries {
             long items,
             double fullness,
             @Nullable BufferBacklog backlog,
-            @Nullable Long nextItem) {
+            @Nullable Long nextItem,
+            boolean groups) {
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
             return ends.stream()
@@ -133,7 +135,8 @@ public final class Queries {
                             end.waiting(),
                             end.fullness(),
                             BufferBacklogs.side(end),
-                            end.nextItem()));
+                            end.nextItem(),
+                            end.groups()));
         }
     }
 
@@ -246,10 +249,13 @@ public final class Queries {
         return look(
                 part.shard(),
                 PATIENCE,
-                (admin, done) -> done.complete(new Ends(admin.report().stream()
+                (admin, done) -> done.complete(admin.report().stream()
                         .filter(report -> report.deployment() == part.deployment())
-                        .flatMap(report -> report.ends().stream())
-                        .toList())));
+                        .map(report -> new Ends(
+                                report.ends(),
+                                report.halted() ? new PartId(report.connector(), report.deployment()) : null))
+                        .findAny()
+                        .orElse(new Ends(List.of(), null))));
     }
 
     private Items items(ItemsOf of) {

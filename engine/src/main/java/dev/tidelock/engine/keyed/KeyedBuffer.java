@@ -182,6 +182,10 @@ public final class KeyedBuffer extends Region {
                 .collect(Collectors.joining(", ", "", table.isFull() ? "; it has no memory for more" : ""));
     }
 
+    public boolean holdsGroups() {
+        return kind instanceof Join;
+    }
+
     @Override
     protected void run() {
         table.startClock();

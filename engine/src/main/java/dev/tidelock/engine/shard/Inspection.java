@@ -140,7 +140,8 @@ final class Inspection {
                 nextItem,
                 clients,
                 end instanceof PortEnd port ? port.whyClosedToNewClients() : null,
-                keyed == null ? null : keyed.summary());
+                keyed == null ? null : keyed.summary(),
+                keyed != null && keyed.holdsGroups());
     }
 
     private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {
