@@ -71,6 +71,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [A change keeps its ports open](change-keeps-ports-open.md): requests that come during a change count.
 - [A change waits for the streams that it redirects](change-awaits-streams.md): the race with the first step.
 - [Clients that were sent away are awaited](awaited-clients.md): redirects and expired tokens cost no item.
+- [Takes that the log lacks](unheard-takes.md): where a timer must decide a loss.
 - [Admin changes name their version](admin-versions.md): a late call does nothing.
 - [Moving a running part](live-moves.md): no redeploy to change servers.
 - [Balancing by measured load](balancing.md): what moves, and when.

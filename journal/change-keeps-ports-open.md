@@ -22,7 +22,7 @@ is whole already. `Effect.Returns` is read and ignored.
 
 **Cost.** Two more orders in a change, and one in an undeploy. A lane that inherited a request stops saving once that is gone, so later puts pay nothing.
 
-**Left.** A request in the redirect is saved after a few commits, not one, and a failover in those loses it like any that is on its way.
+**Left.** A request in the redirect is saved after a few commits, not one. [The log names its client](bugs/failover-loses-parked-take.md) after one, so a failover in those lets no step pass it.
 
 A history has no receipt of a save, so `verify` still holds a `lossy` to a take from 2 s after it was sent, which covers a failover. The simulator knows each save and allows nothing.
 `faults/delayed_or_refused/lossy_under_changes.py` has no faults and allows 300 ms: 0 violations in 1,217 operations and 12 changes. Release 0.3.0 passes it too, by waiting: on the same busy cores its `deploy` commands took a median of 6.5 s, against 3.9 s.

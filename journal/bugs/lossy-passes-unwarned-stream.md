@@ -6,6 +6,6 @@
 
 **Fix.** Every planned handover goes through `Copy.handOver`, which tells all streams just before, and those that open meanwhile.
 
-**Cost.** A handover begins one commit later, and at most 250 ms. A stream that opens in its last round trip may still go unnamed, as in a failover.
+**Cost.** A handover begins one commit later. [A stream that opened in its last round trip](handover-misses-late-stream.md) could still go unnamed.
 
 **How it was found.** By an independent model tester of the fix that awaits redirected streams. `DemotionTest.streamsHearOfTheHandoverOfADrain` and `lossy_passes_unwarned_stream` show it.

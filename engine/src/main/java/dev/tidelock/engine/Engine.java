@@ -51,6 +51,16 @@ public interface Engine {
     /** Before the first turn: the shard's last leader was last heard at that time, so its clients have waited since. */
     default void noteVacancy(long sinceNanos) {}
 
+    /**
+     * This leader is about to hand over, which redirects its streams. Runs {@code saved} once the log names them all. Until {@link
+     * #endHandover}, it names each new one before that hears {@link Caller#opened}.
+     */
+    default void beginHandover(Runnable saved) {
+        saved.run();
+    }
+
+    default void endHandover() {}
+
     /** When the next turn is due if no input arrives. It may lie in the past. */
     long nextTurnNanos();
 

@@ -41,6 +41,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -61,7 +62,7 @@ public final class Copy implements LocalCopy {
     private static final Duration NEIGHBOUR_PATIENCE = Duration.ofSeconds(10);
 
     /** A leader that cannot commit must still be able to give way. */
-    private static final Duration HANDOVER_PATIENCE = Duration.ofMillis(250);
+    private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
@@ -165,16 +166,23 @@ public final class Copy implements LocalCopy {
         return group.join();
     }
 
-    /** Gives the lead away once the log names the streams that this will redirect, so that the successor waits for them. */
+    /** Gives the lead away once the log names the streams that this will redirect, so that the successor waits for them, or else fails. */
     CompletableFuture<Void> handOver(String next) {
+        return handOver(next, named -> named.orTimeout(HANDOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** For a server that cannot go on leading. After that time it hands over anyway, which for its streams is then like a failover. */
+    CompletableFuture<Void> handOverWithin(String next, Duration limit) {
+        return handOver(next, named -> named.completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    private CompletableFuture<Void> handOver(String next, UnaryOperator<CompletableFuture<Boolean>> limited) {
         EngineHost current = host();
         Server successor = context.view().get().server(next);
         if (current == null || successor == null) {
             return group().transferLeadership(next);
         }
-        current.beginHandover(successor);
-        return current.commit()
-                .completeOnTimeout(false, HANDOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        return limited.apply(current.beginHandover(successor))
                 .thenComposeAsync(_ -> group().transferLeadership(next))
                 .whenComplete((_, _) -> current.endHandover());
     }

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Demotions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Demotions.class);
+    private static final Duration HASTE = Duration.ofMillis(250);
     private static final Duration REVIEW_EVERY = Duration.ofMillis(250);
 
     private final String self;
@@ -102,7 +103,9 @@ final class Demotions implements AutoCloseable {
             transfers.put(
                     shard.id(),
                     warm.completeOnTimeout(false, Handovers.WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                            .thenComposeAsync(_ -> copy.handOver(next)));
+                            .thenComposeAsync(_ -> slowWatch.verdict() == null
+                                    ? copy.handOver(next)
+                                    : copy.handOverWithin(next, HASTE)));
         });
     }
 

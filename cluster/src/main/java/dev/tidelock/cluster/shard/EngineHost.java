@@ -26,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +93,6 @@ public final class EngineHost implements Leadership {
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
     private final Map<Consumer<Server>, String> successorListeners = new ConcurrentHashMap<>();
-    private volatile @Nullable Server handingOverTo;
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
@@ -296,21 +294,17 @@ public final class EngineHost implements Leadership {
     @Override
     public Runnable onSuccessor(String connector, Consumer<Server> listener) {
         successorListeners.put(listener, connector);
-        Server successor = handingOverTo;
-        if (successor != null) {
-            listener.accept(successor);
-        }
         return () -> successorListeners.remove(listener);
     }
 
-    /** Also tells the listeners that come before {@link #endHandover}. */
-    void beginHandover(Server successor) {
-        handingOverTo = successor;
+    /** See {@link Engine#beginHandover}. */
+    CompletableFuture<Boolean> beginHandover(Server successor) {
         announceSuccessor(successor);
+        return ask((leader, answer) -> leader.beginHandover(() -> answer.complete(true)));
     }
 
     void endHandover() {
-        handingOverTo = null;
+        submit(0, Engine::endHandover);
     }
 
     void announceSuccessor(Server successor) {

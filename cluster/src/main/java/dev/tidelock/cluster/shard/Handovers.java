@@ -179,7 +179,7 @@ final class Handovers {
 
     private CompletableFuture<Void> handOver(Copy copy, List<String> wanted) {
         return successor(self, copy.report(), wanted)
-                .map(copy::handOver)
+                .map(next -> copy.handOverWithin(next, PARTING_PATIENCE.dividedBy(2)))
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 }

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
@@ -81,14 +80,11 @@ public final class Arrivals {
     }
 
     /** The part with that port which has its stock, and waits for its clients' state. */
-    public Optional<Part> awaitingClients(String connector, String port) {
+    public Optional<PartStore> awaitingClients(String connector, String port) {
         return filling.values().stream()
                 .filter(part ->
                         part.stage() == Stage.STOCKED && part.part().connector().equals(connector))
-                .filter(part -> part.ends().stream()
-                        .map(EndStore::end)
-                        .anyMatch(end -> end.kind().port() && end.name().equals(port)))
-                .map(PartStore::part)
+                .filter(part -> part.port(port).isPresent())
                 .findAny();
     }
 

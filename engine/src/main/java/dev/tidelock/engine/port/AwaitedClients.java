@@ -1,8 +1,12 @@
 package dev.tidelock.engine.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.tidelock.engine.store.Effect;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,12 +22,15 @@ final class AwaitedClients {
 
     private final Set<ClientLane> absent = new HashSet<>(0);
 
+    /** The clients whose {@linkplain ParkedSessions parked} requests were lost, and that have opened no session since, by {@link #hash}. */
+    private final Map<Integer, Absence> parked = new HashMap<>(0);
+
     AwaitedClients(PortEnd port) {
         this.port = port;
     }
 
     boolean isEmpty() {
-        return absent.isEmpty();
+        return absent.isEmpty() && parked.isEmpty();
     }
 
     boolean contains(ClientLane lane) {
@@ -57,6 +64,45 @@ final class AwaitedClients {
     void restore(ClientLane lane) {
         if (lane.note(Effect.Note.AWAITED) != 0) {
             await(lane, 1);
+        }
+    }
+
+    /** It is above the number of any lane. */
+    static int hash(String client) {
+        return Hashing.farmHashFingerprint64().hashString(client, UTF_8).asInt() >>> 2 | 1 << 30;
+    }
+
+    void restoreParked() {
+        for (Effect.Note note : List.copyOf(port.store.generations().notes())) {
+            if (note.kind() == Effect.Note.PARKED) {
+                parked.put(note.lane(), new Absence(port.region.context, () -> endParked(note.lane())));
+            }
+        }
+    }
+
+    /** A client that was parked has its lane now, and is awaited there. */
+    void noteOpening(ClientLane lane) {
+        if (!parked.isEmpty()) {
+            int hash = hash(lane.ledger.client());
+            long lastSeq = port.store.generations().note(hash, Effect.Note.PARKED);
+            if (lastSeq >= Math.max(lane.waiting.gap(), lane.position())) {
+                await(lane, lastSeq);
+            }
+            if (lastSeq != 0) {
+                endParked(hash);
+            }
+        }
+    }
+
+    private void endParked(int hash) {
+        Absence lease = parked.remove(hash);
+        if (lease != null) {
+            lease.cancel();
+        }
+        if (port.region.part.isOpen()) {
+            port.region.part.write(new Effect.Note(port.store.index(), hash, Effect.Note.PARKED, 0));
+            port.region.part.noteActivity();
+            port.changed();
         }
     }
 

@@ -72,8 +72,7 @@ public final class ClientLane extends Lane {
         kept.weigh();
     }
 
-    /** The part has opened its ports, under a new leader or after a deploy or a freeze. */
-    public void start() {
+    void start() {
         if (durable != null) {
             durable.restore();
         }

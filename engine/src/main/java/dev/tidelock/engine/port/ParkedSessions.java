@@ -2,8 +2,12 @@ package dev.tidelock.engine.port;
 
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Caller;
+import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.EndStore;
+import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Operation;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One leader's sessions that have reached a new part before {@linkplain dev.tidelock.engine.Portion#CLIENTS its clients' state}.
  * Their calls are queued, and made as the part opens. So they follow what the old part saved, and precede the new part's first step.
+ * A request cannot be saved yet, so the log names its client. If the request is lost, that client is {@linkplain AwaitedClients awaited}.
  */
 public final class ParkedSessions {
     private static final long MOST_BYTES = 8 << 20;
@@ -40,11 +45,16 @@ public final class ParkedSessions {
     }
 
     /** The opener makes the real session once this one is released. */
-    public Session park(long deployment, Caller caller, Supplier<Session> opener) {
-        Parked session = new Parked(deployment, caller, opener);
+    public Session park(PartStore part, String port, String client, Caller caller, Supplier<Session> opener) {
+        Parked session = new Parked(part, part.port(port).orElseThrow(), client, caller, opener);
         parked.add(session);
         session.call(SESSION_BYTES, _ -> {});
         return session;
+    }
+
+    /** The deployment's part is about to open, and need not await the requests that are here. */
+    public void beforeRelease(long deployment) {
+        parked.stream().filter(session -> session.deployment == deployment).forEach(Parked::eraseNote);
     }
 
     /** The deployment's part has opened, or has been removed. */
@@ -57,17 +67,24 @@ public final class ParkedSessions {
 
     private final class Parked implements Session {
         private final long deployment;
+        private final PartStore part;
+        private final EndStore port;
+        private final int clientHash;
         private final Caller caller;
         private final Supplier<Session> opener;
         private final List<Consumer<Session>> calls = new ArrayList<>();
         private long bytes;
+        private long notedSeq;
         private boolean closed;
         private long shortestTimeoutNanos = LONGEST_TIMEOUT_NANOS;
         private Timers.@Nullable Timer expiry;
         private @Nullable Session opened;
 
-        Parked(long deployment, Caller caller, Supplier<Session> opener) {
-            this.deployment = deployment;
+        Parked(PartStore part, EndStore port, String client, Caller caller, Supplier<Session> opener) {
+            this.deployment = part.part().deployment();
+            this.part = part;
+            this.port = port;
+            this.clientHash = AwaitedClients.hash(client);
             this.caller = caller;
             this.opener = opener;
         }
@@ -78,6 +95,7 @@ public final class ParkedSessions {
                 opened.put(seq, value, timeoutNanos);
             } else {
                 expireAfter(timeoutNanos);
+                noteRequest(seq);
                 call(value.heapBytes(), session -> session.put(seq, value, timeoutNanos));
             }
         }
@@ -88,6 +106,7 @@ public final class ParkedSessions {
                 opened.take(seq, timeoutNanos);
             } else {
                 expireAfter(timeoutNanos);
+                noteRequest(seq);
                 call(0, session -> session.take(seq, timeoutNanos));
             }
         }
@@ -183,11 +202,42 @@ public final class ParkedSessions {
             }
         }
 
+        /** Only a stream has a second request, and it says itself when it is back. */
+        private void noteRequest(long seq) {
+            if (notedSeq == 0
+                    && seq > 0
+                    && parked.contains(this)
+                    && part.savesAt(port.end().name())) {
+                notedSeq = seq;
+                if (seq > note() && port.generations().notes().size() < Limits.CLIENTS_PER_PORT) {
+                    setNote(seq);
+                }
+            }
+        }
+
+        private void eraseNote() {
+            if (notedSeq != 0 && notedSeq == note()) {
+                setNote(0);
+            }
+        }
+
+        private long note() {
+            return port.generations().note(clientHash, Effect.Note.PARKED);
+        }
+
+        private void setNote(long seq) {
+            context.journal.write(part, new Effect.Note(port.index(), clientHash, Effect.Note.PARKED, seq));
+            context.hurryRecord();
+        }
+
         private void expireAfter(long timeoutNanos) {
             if (timeoutNanos < shortestTimeoutNanos && parked.contains(this)) {
                 shortestTimeoutNanos = timeoutNanos;
                 cancelExpiry();
-                expiry = context.timers.after(timeoutNanos + GRACE_NANOS, this::turnAway);
+                expiry = context.timers.after(timeoutNanos + GRACE_NANOS, () -> {
+                    eraseNote();
+                    turnAway();
+                });
             }
         }
 

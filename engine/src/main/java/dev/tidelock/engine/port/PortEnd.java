@@ -118,7 +118,21 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     /** The port is about to close. In a move or a change, its successor is to wait for the streams that this redirects. */
     public void beforeClosing(boolean moves) {
         if (moves || hasSuccessor) {
+            expectRedirects();
+        }
+    }
+
+    public void expectRedirects() {
+        if (savesRequests()) {
             lanes().forEach(lane -> lane.sessions.forEach(PortSession::expectRedirect));
+        }
+    }
+
+    /** The part has opened its ports, under a new leader or after a deploy or a freeze. */
+    public void start() {
+        lanes().forEach(ClientLane::start);
+        if (canBeReason()) {
+            awaited.restoreParked();
         }
     }
 

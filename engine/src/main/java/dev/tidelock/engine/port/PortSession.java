@@ -109,6 +109,7 @@ public final class PortSession implements Session {
             fail(Problem.TOO_MANY, requireNonNull(port.whyClosedToNewClients()));
             return;
         }
+        port.awaited.noteOpening(opened);
         if (port.generations.enter(opened, current, opening)) {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
             opened.withdrawDetached();
@@ -118,6 +119,9 @@ public final class PortSession implements Session {
         pinned = port.generations.pins(opening, port.generations.of(opened));
         onlooker = opening.kind() == Opening.Kind.CALL && !opening.resume();
         opened.join(this);
+        if (context.handovers > 0 && opening.kind().isStream()) {
+            beginStream();
+        }
         if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
         } else if (opening.generation() == Opening.ANY_GENERATION) {
@@ -282,6 +286,7 @@ public final class PortSession implements Session {
     @Override
     public void beginStream() {
         stream = true;
+        heedHandover();
     }
 
     boolean isStream() {
@@ -304,6 +309,13 @@ public final class PortSession implements Session {
         checkedIn = true;
         if (lane != null) {
             lane.noteReturn();
+            heedHandover();
+        }
+    }
+
+    private void heedHandover() {
+        if (context.handovers > 0) {
+            expectRedirect();
         }
     }
 

@@ -94,7 +94,7 @@ final class AssembledPart {
             cutRegions().forEach(region -> region.negotiation().noteTimeJump());
         });
         if (live.isOpen()) {
-            forEachClient(ClientLane::start);
+            ports.values().forEach(PortEnd::start);
         }
         live.noteActivity();
     }
@@ -165,7 +165,11 @@ final class AssembledPart {
         if (!live.isOpen()) {
             forEachClient(ClientLane::stop);
         } else if (live.isRunning()) {
-            forEachClient(wasOpen ? ClientLane::endPause : ClientLane::start);
+            if (wasOpen) {
+                forEachClient(ClientLane::endPause);
+            } else {
+                ports.values().forEach(PortEnd::start);
+            }
             buffers.resume();
         }
         if (stage == Stage.PAUSED) {
@@ -178,6 +182,10 @@ final class AssembledPart {
 
     boolean saveRequestsAt(Set<String> names) {
         return ports.values().stream().allMatch(port -> port.saveForSuccessor(names.contains(port.definition.name())));
+    }
+
+    void expectRedirects() {
+        ports.values().forEach(PortEnd::expectRedirects);
     }
 
     Map<String, Set<String>> streams() {

@@ -41,7 +41,7 @@ final class Leader implements Engine {
     public Session open(String connector, String port, String client, Opening opening, Caller caller) {
         PortEnd end = parts.port(connector, port);
         Session parked = end == null
-                ? parts.park(connector, port, caller, () -> open(connector, port, client, opening, caller))
+                ? parts.park(connector, port, client, caller, () -> open(connector, port, client, opening, caller))
                 : null;
         if (parked != null) {
             return parked;
@@ -89,6 +89,18 @@ final class Leader implements Engine {
     public void noteVacancy(long sinceNanos) {
         context.vacantSinceNanos = OptionalLong.of(sinceNanos);
         parts.noteVacancy(sinceNanos);
+    }
+
+    @Override
+    public void beginHandover(Runnable saved) {
+        context.handovers++;
+        parts.expectRedirects();
+        context.afterCommit(saved);
+    }
+
+    @Override
+    public void endHandover() {
+        context.handovers--;
     }
 
     @Override

@@ -135,14 +135,18 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     /** Null unless a new part with that port waits for its clients' state. */
     @Nullable
-    Session park(String connector, String port, Caller caller, Supplier<Session> opener) {
+    Session park(String connector, String port, String client, Caller caller, Supplier<Session> opener) {
         return arrivals.awaitingClients(connector, port)
-                .map(part -> parked.park(part.deployment(), caller, opener))
+                .map(part -> parked.park(part, port, client, caller, opener))
                 .orElse(null);
     }
 
     void noteVacancy(long sinceNanos) {
         alive().forEach(part -> part.keyed().forEach(buffer -> buffer.noteVacancy(sinceNanos)));
+    }
+
+    void expectRedirects() {
+        forEach(alive(), AssembledPart::expectRedirects);
     }
 
     boolean isAsleep(String connector) {
@@ -264,6 +268,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void start(PartStore store) {
+        parked.beforeRelease(store.part().deployment());
         AssembledPart part = add(store);
         byConnector.getOrDefault(store.part().connector(), List.of()).stream()
                 .filter(earlier -> !earlier.equals(part))

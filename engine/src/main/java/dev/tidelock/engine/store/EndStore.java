@@ -228,7 +228,7 @@ public final class EndStore {
 
     /** Release 0.4.0 keeps the notes of a client that has gone. */
     void set(Effect.Note note) {
-        if (hasLedger(note.lane())) {
+        if (hasLedger(note.lane()) || note.kind() == Effect.Note.PARKED) {
             generations().set(note);
         }
     }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -96,6 +97,13 @@ public final class PartStore {
     /** See {@link Part#savingPorts}. */
     public boolean savesAt(String port) {
         return savingPorts == null || savingPorts.contains(port);
+    }
+
+    public Optional<EndStore> port(String name) {
+        return ends.stream()
+                .filter(stored ->
+                        stored.end().kind().port() && stored.end().name().equals(name))
+                .findAny();
     }
 
     public Part part() {

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.store;
 
 import dev.tidelock.engine.Opening;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -56,6 +57,10 @@ public final class StoredGenerations {
     public long note(int lane, int kind) {
         Effect.Note note = notes.isEmpty() ? null : notes.get(Effect.Note.key(lane, kind));
         return note == null ? 0 : note.value();
+    }
+
+    public Collection<Effect.Note> notes() {
+        return notes.values();
     }
 
     public int tombstones() {

@@ -73,6 +73,9 @@ public final class Context {
     /** See {@link dev.tidelock.engine.Engine#untoldAnswers}. */
     public int untoldAnswers;
 
+    /** How many are {@linkplain dev.tidelock.engine.Engine#beginHandover under way}. */
+    public int handovers;
+
     public Host host = Host.NONE;
 
     /** See {@link dev.tidelock.engine.Engine#noteVacancy}. */

@@ -24,7 +24,10 @@ class SentAwayTest {
         CHANGE,
         CHANGE_AND_RESTART,
         MOVE,
-        HANDOVER
+        HANDOVER,
+        OPENING_IN_HANDOVER,
+        RETURN_IN_SECOND_HANDOVER,
+        FAILOVER_WHILE_PARKED
     }
 
     enum Parting {
@@ -51,6 +54,42 @@ class SentAwayTest {
         Service writer = put();
         cluster.run(10_100);
         assertThat(writer.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void aParkedTakeIsNotAwaitedOnceItIsRepeated() throws IOException {
+        redirect(Upkeep.FAILOVER_WHILE_PARKED);
+        Service writer = put();
+        writer.put(item(2));
+        Service reader = forwardTake(1, Session.NO_TIMEOUT);
+        cluster.run(200);
+        assertThat(reader.taken).containsExactly(item(1));
+        assertThat(writer.completions()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 1000"})
+    void norIfItHadItsOutcomeOrHasTimedOut(long seq, int parkedMillis) {
+        forwardTake(1, Session.NO_TIMEOUT);
+        assertThat(put().hears()).containsExactly("1 completed");
+        Change change = cluster.change(TAP, "in=1 out=2").through(Change.Step.FREEZE);
+        forwardTake(seq, 100 * Clock.MILLISECOND);
+        cluster.run(parkedMillis);
+        change.finish();
+        Service writer = cluster.open("in", "second");
+        writer.put(item(2));
+        cluster.run(200);
+        assertThat(writer.completions()).isOne();
+    }
+
+    @Test
+    void aStreamIsNotNamedAfterAHandoverWasCalledOff() {
+        cluster.host(0).engine.beginHandover(() -> {});
+        cluster.host(0).engine.endHandover();
+        stream().session.checkIn();
+        cluster.run(5);
+        cluster.elect(0);
+        assertThat(put().hears()).containsExactly("1 completed");
     }
 
     @Test
@@ -191,8 +230,10 @@ class SentAwayTest {
     }
 
     private void redirect(Upkeep upkeep) throws IOException {
-        Service reader = stream();
-        cluster.run(5);
+        if (upkeep != Upkeep.OPENING_IN_HANDOVER && upkeep != Upkeep.FAILOVER_WHILE_PARKED) {
+            stream();
+            cluster.run(5);
+        }
         switch (upkeep) {
             case CHANGE, CHANGE_AND_RESTART -> cluster.change(TAP, "in=1 out=2").finish();
             case MOVE -> {
@@ -200,15 +241,39 @@ class SentAwayTest {
                 cluster.move(1, _ -> cluster.movePorts(1));
                 cluster.runUntil(500, () -> cluster.shardOf("out") == 1);
             }
-            case HANDOVER -> {
-                reader.session.expectRedirect();
-                cluster.run(5);
-                cluster.elect(0);
+            case HANDOVER -> handOver(() -> {});
+            case OPENING_IN_HANDOVER -> handOver(() -> cluster.open("out"));
+            case RETURN_IN_SECOND_HANDOVER -> {
+                handOver(() -> {});
+                Service back = stream();
+                handOver(back.session::checkIn);
+            }
+            case FAILOVER_WHILE_PARKED -> {
+                Change change = cluster.change(TAP, "in=1 out=2").through(Change.Step.FREEZE);
+                forwardTake(1, Session.NO_TIMEOUT);
+                cluster.restart(2);
+                change.finish();
             }
         }
         if (upkeep == Upkeep.CHANGE_AND_RESTART) {
             cluster.restart(2);
         }
+    }
+
+    private void handOver(Runnable meanwhile) {
+        cluster.host(0).engine.beginHandover(() -> {});
+        cluster.run(5);
+        meanwhile.run();
+        cluster.run(5);
+        cluster.elect(0);
+    }
+
+    private Service forwardTake(long seq, long timeoutNanos) {
+        Service forwarder = cluster.open("out");
+        forwarder.session.identify(seq);
+        forwarder.session.take(seq, timeoutNanos);
+        cluster.run(2);
+        return forwarder;
     }
 
     private void saveTake(Bearer bearer, Parting parting) throws IOException {

@@ -1,0 +1,32 @@
+# Takes that the log lacks
+
+**Problem.** A `lossy` spares a take that is saved, or whose client is [awaited](awaited-clients.md). A reader that has sent a take cannot see which of these holds, and a later put can still be lost.
+Two such windows are closed: [a stream that opens in a handover](bugs/handover-misses-late-stream.md), and [a parked take in a failover](bugs/failover-loses-parked-take.md).
+
+## What remains
+
+In each row, a put comes at time 0, and the servers that run get the same input in both runs until time T. In the second run nobody wants the item, so promise 5 makes the put complete by some bound.
+Let T be past that bound, and the first run loses the item. So some timer must decide, and only its length can be chosen. `UnheardTakeTest` has both runs of each row, and expects the first to fail.
+
+| Window | In one run | In the other | Waits |
+|---|---|---|---|
+| A paused server | A take lies in its socket until T. | The socket is empty. | Not at all |
+| A failover as a change adds a `lossy` | A take waited at the old port, which saves none, and is repeated at T. | No take was sent. | Not at all |
+| A redirect | The reader has sent a take, and its network stalls until T. | It has died. | 10 s |
+| An expired token | The reader gets its next token at T. | It gets none, and the old one may take no item. | 10 s |
+| A gap | Take 2 has come, and take 1 comes at T. | Take 1 is never sent. | 2 s |
+
+The same holds for a high put and a low one. No second model has checked this argument.
+
+## What would narrow them
+
+All were weighed on paper.
+
+| Idea | Verdict |
+|---|---|
+| Ask every server for its unread requests before each loss | A paused server that the step does not need would stop it, against promise 5. |
+| Name every open stream in the log, and await it after a crash too | It covers a paused leader, though no forwarder. Each reader that died with its site would hold the `lossy` for 10 s, where no step may be held while clients repeat. |
+| Let old ports save from the start of a change, and not from its end | The window only moves to a failover just before the change. To close it, every port would have to log its requests. |
+| Read a redirected stream to its end, and tell the successor what came | A take that did reach the old leader could then count for its own timeout. This part of the third row is not forced. It matters only for a timeout over 10 s whose client hears no redirect for 10 s. Not built. |
+| Await a client whose token has expired for its take's whole timeout | Someone who has lost access could stop the writers for as long as they had asked, up to a year. |
+| Let a take behind a gap get the item | Outcomes would no longer follow their seqs. |

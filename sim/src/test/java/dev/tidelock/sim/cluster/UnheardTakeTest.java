@@ -1,0 +1,78 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.engine.Bearer;
+import dev.tidelock.engine.Session;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A reader behind a lossy sends a take that the log lacks. In each run's twin, that take never comes. */
+class UnheardTakeTest {
+    private static final String TAP = "(in, out) { lossy(in, out) }";
+
+    private Lockstep cluster = new Lockstep(TAP, "in=0 out=0");
+
+    enum Window {
+        PAUSED_LEADER,
+        FAILOVER_BEFORE_A_PORT_SAVES,
+        SLOW_REDIRECT,
+        SLOW_RENEWAL,
+        LONG_GAP
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @ParameterizedTest
+    @EnumSource
+    void aTakeGetsTheItemOfALaterPut(Window window) {
+        putIn(window);
+        Service back = cluster.open("out");
+        back.take();
+        back.session.checkIn();
+        cluster.run(200);
+        assertThatThrownBy(() -> assertThat(back.taken).containsExactly(item(1)))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPutCompletesThoughTheReaderNeverReturns(Window window) {
+        assertThat(putIn(window).completions()).isOne();
+    }
+
+    private Service putIn(Window window) {
+        switch (window) {
+            case PAUSED_LEADER -> {
+                Service reader = cluster.open("out");
+                cluster.host(0).paused = true;
+                reader.take();
+                cluster.run(500);
+                cluster.elect(0);
+            }
+            case FAILOVER_BEFORE_A_PORT_SAVES -> {
+                cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
+                cluster.open("out").take();
+                Change change = cluster.change(TAP, "in=1 out=2").through(Change.Step.STOCK);
+                cluster.elect(0);
+                change.finish();
+            }
+            case SLOW_REDIRECT -> {
+                cluster.open("out").session.beginStream();
+                cluster.change(TAP, "in=1 out=2").finish();
+            }
+            case SLOW_RENEWAL -> {
+                Service reader = cluster.open("out");
+                reader.session.authorize(new Bearer(77, cluster.millis() + 100));
+                reader.take();
+            }
+            case LONG_GAP -> cluster.open("out").session.take(2, Session.NO_TIMEOUT);
+        }
+        cluster.run(1000);
+        Service writer = cluster.open("in");
+        writer.put(item(1));
+        cluster.run(11_000);
+        return writer;
+    }
+}
