@@ -3,14 +3,14 @@
 
 At each of several mergers, a put waits at the leader, and one that is 2 s younger waits through another server. The
 leader is killed. The older put is repeated 3 s later, and 2 s after that a take comes. It must get the older put. With
---control nobody is killed.
+--way forwarder, the older put waits through the third server, and that is killed. With --control nobody is killed.
 """
 
 import time
 
 from harness.cluster import Cluster, Verdict, options, run
 
-ARGS = options(control=False, repeat_after=3.0)
+ARGS = options(way=("leader", "forwarder"), control=False, repeat_after=3.0)
 MERGERS = range(1, 9)
 
 
@@ -20,16 +20,17 @@ def case() -> Verdict:
         cluster.deploy("m", body, cluster.site_of(0))
         leader = cluster.leader("m")
         other = cluster.others(leader)[0]
+        victim = leader if ARGS.way == "leader" else cluster.others(leader)[1]
 
         def put(port: str, via: int) -> None:
             for n in MERGERS:
                 cluster.ask(via, f"m/{port}[{n}]", 1, 60, port)
             time.sleep(2)
 
-        put("old", leader)
+        put("old", victim)
         put("young", other)
         if not ARGS.control:
-            cluster.stop(leader, "kill")
+            cluster.stop(victim, "kill")
         time.sleep(ARGS.repeat_after)
         put("old", other)
         passed = sum(cluster.take(f"m/out[{n}]", "reader", 1, other).check().value == "young" for n in MERGERS)

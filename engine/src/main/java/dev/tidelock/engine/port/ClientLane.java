@@ -465,6 +465,7 @@ public final class ClientLane extends Lane {
     }
 
     private void notePlace() {
+        place.notePresence();
         if (durable != null) {
             durable.notePlace();
         } else {
@@ -517,6 +518,7 @@ public final class ClientLane extends Lane {
         port.awaited.remove(this);
         timeouts.forgetRuns();
         port.forget(this);
+        place.giveUp();
     }
 
     private boolean isBlank() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A place is logged as a stamp of the {@link LogicalClock}: with its request if that is saved, and otherwise if it has rivals. A repeat
  * only says how long it has waited. That leaves out its own way, which is long at a server that has just started, so it places only a
  * request that has no stamp. Such a one came after all that have.
+ *
+ * <p>The stamp belongs to the seq. If a fault takes the request away, whichever request comes for that seq within a lease has its place.
  */
 final class Place {
     /** An unsaved request's place is logged once it has been first for so long, so that a client in full flow writes none. */
@@ -21,10 +23,13 @@ final class Place {
 
     private final ClientLane lane;
 
-    /** What the log had when the ports opened, until a request takes it up. */
-    private Effect.@Nullable Since inherited;
+    /** Runs while the log has a place whose request is away. */
+    private @Nullable Absence absence;
 
-    /** The place that an earlier leader or deployment gave to the first request. */
+    /** A place whose lease is over. Only a repeat that says that it is older than this leader gets it back. */
+    private Effect.@Nullable Since lapsed;
+
+    /** The place that the first request had before it was away, or under an earlier leader or deployment. */
     private Effect.@Nullable Since restored;
 
     private long timedSeq = NO_SEQ;
@@ -35,26 +40,59 @@ final class Place {
 
     /** To be called as the ports open, once the saved requests wait again. */
     void restore() {
-        Effect.Since logged = lane.ledger.savedPlace().orElse(null);
-        inherited = isSaved() ? null : logged;
-        restored = isSaved() ? logged : null;
-        if (inherited != null && inherited.seq() == 1) {
-            context().timers.after(Absence.LEASE_NANOS, () -> {
-                inherited = null;
-                lane.forgetIfBlank();
-            });
-        }
+        endAbsence();
+        restored = logged();
+        notePresence();
         save();
     }
 
-    /** Whether it is kept for a repeat. A client that has settled nothing is forgotten with it, after a lease. */
+    /** Whether it is kept for a repeat. A client that has settled nothing is forgotten with it. */
     boolean awaitsRepeat() {
-        return inherited != null;
+        return absence != null;
+    }
+
+    /** The first request may have come or gone. */
+    void notePresence() {
+        boolean away = lane.arrived() == 0 && logged() != null && !isSaved() && isInService();
+        if (away && absence == null) {
+            absence = new Absence(context(), this::lapse);
+        } else if (!away && absence != null) {
+            endAbsence();
+            restored = logged();
+        }
+        Effect.Since place = restored();
+        if (place != null && isWaiting()) {
+            lane.backdateTo(clock().ticketOf(place.timeNanos()));
+        }
+    }
+
+    /** The client will not repeat a request that is away. */
+    void giveUp() {
+        lapsed = null;
+        if (absence != null) {
+            endAbsence();
+            if (isInService()) {
+                lane.part.write(new Effect.Since(lane.port.store.index(), lane.id, NO_SEQ, 0, false));
+                lane.forgetIfBlank();
+            }
+        }
+    }
+
+    private void lapse() {
+        Effect.Since place = logged();
+        giveUp();
+        lapsed = place;
+    }
+
+    private void endAbsence() {
+        if (absence != null) {
+            absence.cancel();
+            absence = null;
+        }
     }
 
     /** The lane may have another place in its port's queue. */
     void noteChange() {
-        restored = restored();
         if (timedSeq == NO_SEQ && isContested() && isWaiting()) {
             timedSeq = lane.position();
             context().timers.after(LOG_AFTER_NANOS, this::saveIfUnserved);
@@ -64,10 +102,10 @@ final class Place {
     /** A repeat of the first request says how long ago it was first sent. A logged place stands, and the repeat may tell the time. */
     void noteWait(long waitedNanos) {
         long sentTicket = context().ticket() - waitedNanos;
-        if (inherited != null && clock().beganAfter(sentTicket)) {
-            restored = inherited;
+        if (lapsed != null && restored() == null && clock().beganAfter(sentTicket)) {
+            restored = lapsed;
         }
-        inherited = null;
+        lapsed = null;
         Effect.Since place = restored();
         if (place == null) {
             if (lane.port.mayHaveRivals() && clock().beganAfter(sentTicket)) {
@@ -94,7 +132,7 @@ final class Place {
             place = new Effect.Since(
                     lane.port.store.index(), lane.id, lane.position(), clock().stamp(lane.since), lane.isUnserved());
         }
-        if (place != null && !place.equals(lane.ledger.savedPlace().orElse(null))) {
+        if (place != null && !place.equals(logged())) {
             lane.part.write(place);
         }
     }
@@ -118,6 +156,14 @@ final class Place {
             restored = null;
         }
         return restored;
+    }
+
+    private Effect.@Nullable Since logged() {
+        return lane.ledger.savedPlace().orElse(null);
+    }
+
+    private boolean isInService() {
+        return lane.part.isOpen() && lane.port.store.holds(lane.ledger);
     }
 
     private boolean isContested() {

@@ -114,6 +114,7 @@ public final class PortSession implements Session {
             opened.endSessions(Problem.SUPERSEDED, "the client has resumed on another connection");
             opened.withdrawDetached();
             port.awaited.end(opened);
+            opened.place.giveUp();
         }
         lane = opened;
         pinned = port.generations.pins(opening, port.generations.of(opened));
@@ -153,6 +154,9 @@ public final class PortSession implements Session {
                     .filter(session -> session.ticket == ticket)
                     .toList()
                     .forEach(session -> open.withdraw(session, request));
+        }
+        if (open != null && seq == open.position()) {
+            open.place.giveUp();
         }
     }
 
@@ -325,6 +329,15 @@ public final class PortSession implements Session {
 
     @Override
     public void close() {
+        ClientLane left = lane;
+        boolean hadPlace = left != null && !left.place.awaitsRepeat();
+        disconnect();
+        if (left != null && hadPlace) {
+            left.place.giveUp();
+        }
+    }
+
+    private void disconnect() {
         // The handover has not redirected a stream that ends in this term.
         if (stream && lane != null && lane.sessions.size() == 1 && checkedIn) {
             lane.port.awaited.end(lane);
@@ -343,7 +356,7 @@ public final class PortSession implements Session {
             detached = lane.port.savesRequests() || (hasTicket() && lane.timeouts.isClosing(this));
         }
         ClientLane left = lane;
-        close();
+        disconnect();
         if (left != null && detached && stream && context.host.door().openNanos() == 0) {
             left.port.awaited.await(left, 1);
         }
