@@ -41,6 +41,13 @@ class Asyncio(unittest.IsolatedAsyncioTestCase):
             told = await asyncio.gather(*map(writer.put, ["a", "x" * (3 << 20), "c"]), return_exceptions=True)
             self.assertEqual([isinstance(each, tidelock.Completed) for each in told], [True, False, False])
 
+    async def test_a_rejected_value_fails_no_earlier_put_that_waits_for_the_window(self) -> None:
+        async with self.connection as connection:
+            writer = await connection.writer(self.cluster.new_queue()[0], "import", window=1)
+            told = await asyncio.gather(*map(writer.put, [1, 2, 3, "x" * (3 << 20), 5]), return_exceptions=True)
+            self.assertEqual([isinstance(each, tidelock.Completed) for each in told], [True] * 3 + [False] * 2)
+            self.assertIn("no operation after seq 4", str(told[-1]))
+
     async def test_no_put_passes_a_cancelled_one_while_its_own_cancellation_may_be_coming(self) -> None:
         async with self.connection as connection:
             writer = await connection.writer(self.cluster.new_meeting()[0], "import", window=1)

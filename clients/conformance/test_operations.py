@@ -129,6 +129,16 @@ class Operations(Case):
         self.assertEqual(driver.reader(sink).call("take", timeoutMs=0).get("value"), None)
 
     @for_each_client
+    def test_puts_that_wait_for_the_window_stop_only_at_the_first_bad_value(self, driver: Driver) -> None:
+        for third, next_seq in (as_json(3), 6), ({"json": "{oops"}, 3):
+            source = self.cluster.new_queue()[0]
+            values = [as_json(1), as_json(2), third, as_json(4), as_json(5), as_json("x" * MAX_VALUE_BYTES), as_json(7)]
+            with suppress(Rejected):
+                driver.writer(source, client="import", window=1).call("submit", values=values)
+            driver.call("outcomes")
+            self.assertEqual(driver.writer(source, client="import").put("mended")["seq"], next_seq)
+
+    @for_each_client
     def test_a_session_that_says_no_done_hears_of_the_limit(self, driver: Driver) -> None:
         source, sink = self.cluster.new_queue()
         options = {"client": "job", "keepOutcomes": True, "startingAt": 65_537}

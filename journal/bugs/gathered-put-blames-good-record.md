@@ -2,8 +2,8 @@
 
 **Found by** an independent model tester of [the fix for gathered puts](gathered-puts-change-numbers.md), which caused it. Record 9 was too large. Records 5 to 8 failed too, and the error named seq 5. Nothing was lost.
 
-**Cause.** The writer stops at the next free number, and refuses all puts that wait for the window. By reading, TypeScript does the same.
+**Cause.** The writer stopped at the next free number, and refused all puts that waited for the window. So did TypeScript's. Java's callers block, and were not affected.
 
-**Still open.** The rejection should wait its turn behind them. That is not built, and the fix stays, since the bug before it lost records.
+**Fix.** The gap lies behind those puts, which go on. Only later calls fail. If the cluster rejects an earlier value, the gap moves there.
 
-**Test.** `gathered_put_blames_good_record`, expected to fail.
+**Test.** `gathered_put_blames_good_record`, `test_asyncio.py` and `test_puts_that_wait_for_the_window_stop_only_at_the_first_bad_value`.

@@ -225,7 +225,7 @@ export class Session implements Listener {
   }
 
   #apply(response: Response): void {
-    const hadGap = this.#answers.gapError !== undefined;
+    const earlierGap = this.#answers.gapError;
     for (const run of response.completed) {
       if (this.#puts) {
         const lastSeq = toNumber(run.firstSeq) + (run.steps?.length ?? 0) - 1;
@@ -242,7 +242,10 @@ export class Session implements Listener {
       this.#hasTimeouts = true;
     }
     const { gapError } = this.#answers;
-    if (gapError && !hadGap) this.#stopAtGap(gapError);
+    if (gapError && gapError !== earlierGap) {
+      this.#putters.endBacklog(Infinity, () => gapError);
+      this.#done.sendAgain();
+    }
     this.#done.saved(toNumber(response.doneSaved));
   }
 
@@ -253,16 +256,12 @@ export class Session implements Listener {
     } catch (error) {
       if (!this.#mayReuseSeq()) {
         const cause = error instanceof TidelockError ? error : new TidelockError("BAD_REQUEST", String(error));
-        this.#stopAtGap(this.#answers.noteGap(this.window.next, cause));
+        this.#answers.noteGap(this.window.next + this.#putters.backlog.length, cause);
+        this.#done.sendAgain();
         this.#progressed();
       }
       throw error;
     }
-  }
-
-  #stopAtGap(error: TidelockError): void {
-    this.#putters.endBacklog(Infinity, () => error);
-    this.#done.sendAgain();
   }
 
   /** A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers. */
@@ -271,10 +270,8 @@ export class Session implements Listener {
   }
 
   #progressed(): void {
-    if (!this.failure && !this.#answers.gapError) {
-      this.#putters.admit();
-      this.takers.startTakes();
-    }
+    this.#putters.admit();
+    if (!this.failure && !this.#answers.gapError) this.takers.startTakes();
     if (this.window.unsent > 0 || !this.isOpen || this.#done.isUrgent()) this.#flushSoon();
     if (this.#watchers.length > 0) {
       for (const watcher of this.#watchers.splice(0)) watcher();

@@ -122,7 +122,7 @@ class Session:
         """A put cannot be sent. A named writer's later runs go by the numbers, so no later put may take its own."""
         with self.lock:
             if self.is_open() and not self.options.forget_on_close:
-                self.putters.refuse_backlog(NEVER, self.answers.note_gap(self.window.next, error))
+                self.answers.note_gap(self.window.next + len(self.putters.backlog), error)
                 self._done.send_again()
                 self.flush()
 
@@ -353,7 +353,7 @@ class Session:
                 self._back_off_ticks = min(_MAX_BACK_OFF_TICKS, self._back_off_ticks * 2 + 1)
                 self._back_off_until = self._ticks + self._back_off_ticks
             self._has_timeouts = True
-        if self.answers.gap_error is not None and gap_error is None:
+        if self.answers.gap_error is not None and self.answers.gap_error is not gap_error:
             self.putters.refuse_backlog(NEVER, self.answers.gap_error)
             self._done.send_again()
         if response.done_saved:
@@ -364,8 +364,8 @@ class Session:
         return not self._puts or (self.options.forget_on_close and not self.putters.backlog)
 
     def _admit(self) -> None:
+        self.putters.admit()
         if self.failure is None and self.answers.gap_error is None:
-            self.putters.admit()
             self.takers.start_takes()
 
     def _released(self) -> int:
@@ -394,7 +394,7 @@ class Session:
                 self._link.resume_again()
             settled = (self.window.unsettled == 0 or stopped) and not self._may_forget() and self._done.is_saved()
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
-            finished = finished and not self._is_leaving()
+            finished = finished and not self.putters.backlog and not self._is_leaving()
             self._done_accounted_for |= finished
         self._link.wake()
         self._deliver()
