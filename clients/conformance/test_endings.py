@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import grpc
 from cluster import LAUNCHER
-from driver import PATIENCE_SECONDS, Driver
+from driver import PATIENCE_SECONDS, Driver, as_json
 from suite import Case, for_each_client
 from tidelock import _ports_pb2 as wire
 
@@ -19,14 +19,14 @@ class Stalled:
 
     def __init__(self, puts: bool) -> None:
         self.cancelled = False
-        self.resumes: list[wire.Open] = []
+        self.openings: list[wire.Open] = []
         self._opened = wire.Opened(is_put_port=puts, next_seq=1, generation=7)
 
     def session(self, requests: Iterator[wire.Request], _: grpc.ServicerContext) -> Iterator[wire.Response]:
         due = time.monotonic() + 3
         for request in requests:
             self.cancelled |= request.cancel or any(run.cancelled for run in request.puts)
-            self.resumes += [request.open] if request.open.resume else []
+            self.openings += [request.open] if request.HasField("open") else []
             late = time.monotonic() > due and not self._opened.is_put_port
             seqs = [run.first_seq for run in request.puts]
             yield wire.Response(
@@ -45,7 +45,22 @@ class Endings(Case):
         self.assertEqual(writer.put(1, timeoutMs=0)["outcome"], "unknown")
         writer.call("close")
         self.assertFalse(server.cancelled)
-        self.assertEqual(server.resumes[-1].follows, 7, "only a resume ends puts that are still on their way")
+        first, last = server.openings[0], server.openings[-1]
+        self.assertTrue(last.withdraw and last.session, "only a new stream ends puts that are still on their way")
+        self.assertEqual((last.session, last.generation), (first.session, 7))
+
+    @for_each_client
+    def test_closing_a_writer_ends_its_own_puts_and_no_session_that_shares_its_name(self, driver: Driver) -> None:
+        give, get = self.cluster.new_meeting()
+        first = driver.writer(give, client="import")
+        first.call("submit", values=[as_json(1), as_json(2)])
+        second = driver.writer(give, client="import", keepOutcomes=True, startingAt=1)
+        second.call("submit", values=[as_json(1)])
+        first.call("close")
+        reader = driver.reader(get)
+        self.assertEqual(reader.call("take", timeoutMs=5000).get("value"), as_json(1))
+        self.assertEqual(reader.call("take", timeoutMs=0)["outcome"], "refused")
+        driver.call("outcomes")
 
     def test_a_numbered_import_that_gives_up_cancels_no_line(self) -> None:
         ended = self._command(server := Stalled(puts=True), "put", "a/in", "--seq=1")

@@ -12,7 +12,7 @@
 | Wait while bytes move | `close()` could take minutes. |
 | **Resume the name again** | It needs a new stream, which passes the upload. It withdraws saved puts and keeps out late ones, at servers of 0.4.0 too. |
 
-That resume follows only the session's own generation, so it cannot end a successor. A writer that shares its name never resumes, and has only `leave`.
+That resume [ended the sessions that share the name](closing-writer-ends-sharing-successor.md), so the new stream now says `withdraw` in its place.
 
 **Cost.** With puts waiting and the cluster out of reach, `close()` takes 5 s, not one.
 

@@ -2,8 +2,12 @@
 
 **Found by** an independent model tester of [the fix for puts behind an upload](close-behind-upload-leaves-put.md), which caused it. The other session got `SUPERSEDED`, and nothing was lost.
 
-**Cause.** The close resumes the name to end its waiting puts, and a session that did not resume has the same generation.
+**Cause.** The close resumed the name to end its waiting puts, and a session that did not resume has the same generation.
 
-**Still open.** No fix has been tried. In 0.4.0 the same close cancelled the other session's put.
+**Fix.** Each stream shows its session's random number. The closing one says `withdraw`, and the leader ends only the streams and requests with that number. Writers that share a name now close in the same way.
+To resume only if `leave` is unanswered would have left the bug on slow links.
 
-**Test.** `closing_writer_ends_sharing_successor`, expected to fail.
+**Costs.** The log has no such numbers. So just after a failover, a close also withdraws the saved puts that a sharing session has yet to repeat, until it does.
+A server of 0.4.0 ignores `withdraw`, and has only `leave`. With the cluster out of reach, a sharing writer with puts waiting takes 2 s to close, not one.
+
+**Test.** `closing_writer_ends_sharing_successor`, `test_endings.py` and `DurableWaitingTest.aWithdrawalEndsOnlyTheRequestsOfItsOwner`.

@@ -89,7 +89,7 @@ function countQuietTick(stream: Stream): void {
   stream.quietTicks++;
 }
 
-function newGeneration(): number {
+function newId(): number {
   return randomInt(2, 2 ** 48);
 }
 
@@ -142,7 +142,8 @@ export class Link {
 
   constructor(servers: Servers, open: Open, listener: Listener) {
     this.#servers = servers;
-    this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation: open.resume ? newGeneration() : 0 };
+    const generation = open.resume ? newId() : 0;
+    this.#open = { ...open, protocol: PROTOCOL, reconnects: true, generation, session: newId() };
     this.#listener = listener;
     this.#detour = new Detour(servers);
     this.#trouble = new Trouble(open.port ?? "");
@@ -153,9 +154,9 @@ export class Link {
     this.#open = { ...this.#open, reconnects: false };
   }
 
-  /** Ends all that was sent so far, even what is still on its way, unless another session has the name by now. */
-  resumeAgain(): void {
-    this.#open = { ...this.#open, resume: true, follows: this.#open.generation ?? 0, generation: newGeneration() };
+  /** Ends all that was sent so far, even what is still on its way. */
+  withdraw(): void {
+    this.#open = { ...this.#open, withdraw: true };
     for (const stream of this.#streams.values()) this.#drop(stream);
     this.#lostLeader = "";
     this.#asked.clear();

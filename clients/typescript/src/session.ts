@@ -56,7 +56,7 @@ export class Session implements Listener {
   #closedUnopened = false;
   #leaveSent = false;
   #leaveAnswered = false;
-  #resumedAgain = false;
+  #withdrawing = false;
 
   constructor(
     readonly servers: Servers,
@@ -212,8 +212,10 @@ export class Session implements Listener {
     this.#flushSoon();
   }
 
-  end(error: TidelockError): void {
+  end(cause: TidelockError): void {
     if (this.failure) return;
+    // A name that settled nothing goes once it has been left.
+    const error = this.#withdrawing && cause.code === "FORGOTTEN" ? this.#closed() : cause;
     this.failure = this.#forgetSent ? (this.#answers.gapError ?? error) : error;
     clearInterval(this.#timer);
     this.#link.stop();
@@ -309,11 +311,11 @@ export class Session implements Listener {
     for (let request = this.#nextRequest(); request; request = this.#nextRequest()) this.#link.send(request);
     this.#behind = this.window.unsent > 0;
     const stopped = this.#doneAtStop !== undefined && this.#ticks - (this.#closingSince ?? 0) >= LEAVE_TICKS;
-    if (stopped && this.window.unsettled > 0 && this.settings.resume && !this.#resumedAgain) {
+    if (stopped && this.window.unsettled > 0 && !this.#withdrawing) {
       // `leave` may lie behind large puts.
-      this.#resumedAgain = true;
-      this.#leaveSent = this.#leaveAnswered = false;
-      this.#link.resumeAgain();
+      this.#withdrawing = true;
+      this.#leaveAnswered = false;
+      this.#link.withdraw();
     }
     const settled = (this.window.unsettled === 0 || stopped) && !this.#mayForget() && this.#done.isSaved();
     if (this.failure || this.isOpen || !(settled || this.atOpen === undefined) || this.#isLeaving()) return;
@@ -332,7 +334,7 @@ export class Session implements Listener {
       this.#link.leave();
       return { leave: true, ping: true };
     }
-    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil && !this.#resumedAgain;
+    const sendOperations = this.window.unsent > 0 && this.#ticks >= this.#backOffUntil && !this.#withdrawing;
     if (!(sendOperations || this.#checkInDue || this.#cancelWanted || this.#done.isUnsent())) return undefined;
     this.#checkInDue = false;
     const request: Request = {};
@@ -359,7 +361,7 @@ export class Session implements Listener {
       this.#hasTimeouts = this.#answers.expire(nowMs, this.#link.trouble()) || callersWait;
     }
     if (ticks === this.#backOffUntil || (ticks % LAZY_DONE_TICKS === 0 && this.#done.isUnsent())) this.#flushSoon();
-    if (ticks - LEAVE_TICKS === this.#closingSince) this.#flushSoon();
+    if (this.#closingSince !== undefined && (ticks - this.#closingSince) % LEAVE_TICKS === 0) this.#flushSoon();
     const { addresses, connectTimeoutMs } = this.servers.settings;
     if (this.atOpen === undefined && ticks * TICK_MS > connectTimeoutMs) {
       this.end(new TidelockError("UNREACHABLE", `cannot open ${this.port} at ${addresses}: ${this.#link.trouble()}`));
@@ -384,7 +386,8 @@ export class Session implements Listener {
   #isLeaving(): boolean {
     const since = this.#closingSince;
     if (since === undefined || this.#leaveAnswered) return false;
-    if (this.#ticks - since >= LEAVE_TICKS) return this.#resumedAgain;
+    const waited = this.#ticks - since;
+    if (waited >= LEAVE_TICKS) return this.#withdrawing && (this.settings.resume || waited < 2 * LEAVE_TICKS);
     if (this.#doneAtStop !== undefined) return true;
     if (this.atOpen === undefined) return !this.settings.resume;
     return toNumber(this.atOpen.nextSeq) === 1 && this.window.next === this.#firstSeq && !this.#mayForget();

@@ -70,7 +70,7 @@ def _is_unanswered(stream: Stream, is_open: bool) -> bool:
     return stream.still_ticks >= _GREETING_TICKS and not (stream.may_be_in_transfer() if is_open else stream.connected)
 
 
-def _new_generation() -> int:
+def _new_id() -> int:
     return 2 + secrets.randbits(62)
 
 
@@ -80,8 +80,9 @@ class Link:
         self._opening = opening
         self._opening.protocol = _PROTOCOL
         self._opening.reconnects = True
+        self._opening.session = _new_id()
         if opening.resume:
-            self._opening.generation = _new_generation()
+            self._opening.generation = _new_id()
         self._listener = listener
         self._streams: dict[str, Stream] = {}
         self._current: Stream | None = None
@@ -110,10 +111,9 @@ class Link:
         """The end of any later stream withdraws its requests."""
         self._opening.reconnects = False
 
-    def resume_again(self) -> None:
-        """Ends all that was sent so far, even what is still on its way, unless another session has the name by now."""
-        self._opening.resume = True
-        self._opening.follows, self._opening.generation = self._opening.generation, _new_generation()
+    def withdraw(self) -> None:
+        """Ends all that was sent so far, even what is still on its way."""
+        self._opening.withdraw = True
         self._drop_all_but(None)
         self._opening.lost_leader = ""
         self._asked.clear()

@@ -83,7 +83,7 @@ class Session:
         self._flush_due = self._cancel_wanted = self._forget_sent = False
         # A new stream gets a request even if it is empty, since a change waits for that.
         self._check_in_due = False
-        self._closed_unopened = self._leave_sent = self._leave_answered = self._resumed_again = False
+        self._closed_unopened = self._leave_sent = self._leave_answered = self._withdrawing = False
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
@@ -309,7 +309,7 @@ class Session:
                 self._leave_sent = True
                 self._link.leave()
                 return wire.Request(leave=True, ping=True)
-            send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until and not self._resumed_again
+            send_operations = self.window.unsent > 0 and self._ticks >= self._back_off_until and not self._withdrawing
             if not (send_operations or self._check_in_due or self._cancel_wanted or self._done.is_unsent()):
                 return None
             self._check_in_due = False
@@ -329,6 +329,9 @@ class Session:
         with self.lock:
             if self.failure is not None:
                 return
+            if self._withdrawing and error.code is Code.FORGOTTEN:
+                # A name that settled nothing goes once it has been left.
+                error = self._closed()
             self.failure = (self.answers.gap_error or error) if self._forget_sent else error
             self.answers.fail_all(error)
             self.putters.refuse_backlog(NEVER, error)
@@ -388,10 +391,10 @@ class Session:
                 return
             self._flush_due = False
             stopped = self._done_at_stop is not None and self._ticks - (self.closing_since or 0) >= _LEAVE_TICKS
-            if stopped and self.window.unsettled > 0 and self.options.resume and not self._resumed_again:
+            if stopped and self.window.unsettled > 0 and not self._withdrawing:
                 # `leave` may lie behind large puts.
-                self._resumed_again, self._leave_sent, self._leave_answered = True, False, False
-                self._link.resume_again()
+                self._withdrawing, self._leave_answered = True, False
+                self._link.withdraw()
             settled = (self.window.unsettled == 0 or stopped) and not self._may_forget() and self._done.is_saved()
             finished = self.failure is None and not self.is_open() and (settled or not self.opened.is_set())
             finished = finished and not self.putters.backlog and not self._is_leaving()
@@ -425,7 +428,7 @@ class Session:
                 self._has_timeouts = self.answers.expire(now, self._link.trouble()) or callers_wait
             if self._ticks == self._back_off_until or (self._ticks % _LAZY_DONE_TICKS == 0 and self._done.is_unsent()):
                 self.flush()
-            if self._ticks - _LEAVE_TICKS == self.closing_since:
+            if self.closing_since is not None and (self._ticks - self.closing_since) % _LEAVE_TICKS == 0:
                 self.flush()
             expects_answers = self.window.unsettled > 0 or not self.is_open() or bool(self._done.waiters)
         self._deliver()
@@ -487,7 +490,7 @@ class Session:
         if self.closing_since is None or self._leave_answered:
             return False
         if self._ticks - self.closing_since >= _LEAVE_TICKS:
-            return self._resumed_again
+            return self._withdrawing and (self.options.resume or self._ticks - self.closing_since < 2 * _LEAVE_TICKS)
         if self._done_at_stop is not None:
             return True
         if not self.opened.is_set():

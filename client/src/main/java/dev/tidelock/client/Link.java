@@ -94,7 +94,7 @@ final class Link {
     private static final Request PING = Request.newBuilder().setPing(true).build();
 
     private static final int PROTOCOL = 1;
-    private static final SecureRandom GENERATIONS = new SecureRandom();
+    private static final SecureRandom IDS = new SecureRandom();
 
     private final Servers servers;
     private final Listener listener;
@@ -132,7 +132,8 @@ final class Link {
         this.open = open.toBuilder()
                 .setProtocol(PROTOCOL)
                 .setReconnects(true)
-                .setGeneration(open.getResume() ? newGeneration() : open.getGeneration())
+                .setSession(newId())
+                .setGeneration(open.getResume() ? newId() : open.getGeneration())
                 .build();
         this.listener = listener;
         trouble = new Trouble(open.getPort());
@@ -148,21 +149,17 @@ final class Link {
         open = open.toBuilder().setReconnects(false).build();
     }
 
-    /** Ends all that was sent so far, even what is still on its way, unless another session has the name by now. */
-    void resumeAgain() {
-        open = open.toBuilder()
-                .setResume(true)
-                .setFollows(open.getGeneration())
-                .setGeneration(newGeneration())
-                .build();
+    /** Ends all that was sent so far, even what is still on its way. */
+    void withdraw() {
+        open = open.toBuilder().setWithdraw(true).build();
         streams().forEach(Stream::drop);
         lostLeader = "";
         asked.clear();
         askNext(true);
     }
 
-    private static long newGeneration() {
-        return GENERATIONS.nextLong(2, Long.MAX_VALUE);
+    private static long newId() {
+        return IDS.nextLong(2, Long.MAX_VALUE);
     }
 
     boolean isWritable() {

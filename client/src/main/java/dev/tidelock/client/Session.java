@@ -87,7 +87,7 @@ final class Session implements Link.Listener {
     /** Whether closing has given up the puts that still wait. */
     private boolean stopped;
 
-    private boolean resumedAgain;
+    private boolean withdrawing;
     /** Whether {@code close} has nothing more to say of {@code done}. */
     private boolean doneAccountedFor;
 
@@ -354,7 +354,8 @@ final class Session implements Link.Listener {
 
     @Override
     public void onFailed(TidelockException error) {
-        end(error);
+        // A name that settled nothing goes once it has been left.
+        end(withdrawing && error.code() == Code.FORGOTTEN ? closed() : error);
     }
 
     private synchronized void apply(Response response) {
@@ -407,7 +408,7 @@ final class Session implements Link.Listener {
                 hasTimeouts = answers.expire(System.nanoTime(), link.trouble()) || takersWait;
             }
             if (ticks == backOffUntilTick
-                    || (isClosing() && ticks - closingSinceTick == LEAVE_TICKS)
+                    || (isClosing() && (ticks - closingSinceTick) % LEAVE_TICKS == 0)
                     || (ticks % lazyDoneTicks() == 0 && done.isUnsent())) {
                 flushIn(0);
             }
@@ -494,12 +495,11 @@ final class Session implements Link.Listener {
             return;
         }
         stopped = true;
-        if (window.unsettled() > 0 && resumes()) {
+        if (window.unsettled() > 0) {
             // The request to leave may lie behind large puts.
-            resumedAgain = true;
-            leaveSent = false;
+            withdrawing = true;
             leaveAnswered = false;
-            link.resumeAgain();
+            link.withdraw();
         }
     }
 
@@ -512,7 +512,7 @@ final class Session implements Link.Listener {
             return Request.newBuilder().setLeave(true).setPing(true).build();
         }
         boolean sendOperations =
-                !resumedAgain && ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
+                !withdrawing && ticker.ticks() >= backOffUntilTick && window.hasSendable(System.nanoTime());
         boolean forget = !isOpen() && mayForget();
         if (forgetSent
                 || !(sendOperations || checkInDue || cancelWanted || forget || done.isUnsent())
@@ -563,11 +563,12 @@ final class Session implements Link.Listener {
      */
     private boolean isLeaving() {
         boolean unused = firstSeq == 0 ? !resumes() : atOpen.getNextSeq() == 1 && window.next() == firstSeq;
+        long patience = !withdrawing ? LEAVE_TICKS : resumes() ? Long.MAX_VALUE : 2L * LEAVE_TICKS;
         return isClosing()
                 && (unused || doneAtStop >= 0)
                 && !mayForget()
                 && !leaveAnswered
-                && (resumedAgain || ticker.ticks() - closingSinceTick < LEAVE_TICKS);
+                && ticker.ticks() - closingSinceTick < patience;
     }
 
     /** The error to end with, once a session that is closing or has a gap has nothing left to wait for. */

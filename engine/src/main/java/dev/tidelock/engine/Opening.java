@@ -11,8 +11,9 @@ package dev.tidelock.engine;
  * @param follows the generation that the name must be in, unless it is in {@code generation} already; or
  *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
  * @param mask what the client's generation may have been XORed with on its way out, or 0
+ * @param owner what all streams of one library's session show, or 0
  */
-public record Opening(Kind kind, boolean resume, long generation, long follows, long mask) {
+public record Opening(Kind kind, boolean resume, long generation, long follows, long mask, long owner) {
 
     public static final long ANY_GENERATION = 0;
 
@@ -29,6 +30,8 @@ public record Opening(Kind kind, boolean resume, long generation, long follows, 
         REPEATING_STREAM,
         /** A worker's stream. If it is the first at its name, the name is erased once it is gone. */
         EPHEMERAL_STREAM,
+        /** The last word of its owner, which ends that one's streams and withdraws their requests. */
+        WITHDRAWAL,
         /** One put or take. In a generation that has ended, it still gets the outcome of a settled operation. */
         OPERATION,
         /** Any other single request. */
@@ -37,6 +40,10 @@ public record Opening(Kind kind, boolean resume, long generation, long follows, 
         public boolean isStream() {
             return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
+    }
+
+    public Opening(Kind kind, boolean resume, long generation, long follows, long mask) {
+        this(kind, resume, generation, follows, mask, 0);
     }
 
     public Opening(boolean resume, long generation) {

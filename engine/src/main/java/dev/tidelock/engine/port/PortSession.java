@@ -56,6 +56,7 @@ public final class PortSession implements Session {
     private @Nullable Repeats repeats;
 
     private long ticket;
+    private long owner;
 
     /** When its latest request came from the client, or else was restored. */
     private long sentNanos = UNDATED;
@@ -123,6 +124,11 @@ public final class PortSession implements Session {
         if (context.handovers > 0 && opening.kind().isStream()) {
             beginStream();
         }
+        if (opening.kind() == Opening.Kind.WITHDRAWAL) {
+            withdrawOwnedBy(opening.owner(), opened);
+        } else {
+            owner = opening.owner();
+        }
         if (opening.resume()) {
             opened.whenNotHeld(() -> announce(port));
         } else if (opening.generation() == Opening.ANY_GENERATION) {
@@ -132,6 +138,15 @@ public final class PortSession implements Session {
         } else {
             announce(port);
         }
+    }
+
+    /** The log names no stream's owner. If a restored request was another's, that one is about to repeat it. */
+    private static void withdrawOwnedBy(long leaver, ClientLane at) {
+        at.sessions.stream()
+                .filter(session -> session.owner == leaver)
+                .toList()
+                .forEach(session -> session.fail(Problem.SUPERSEDED, "its session has been closed"));
+        at.withdrawDetached((session, _) -> session.owner == leaver || (session.restored && !session.hasTicket()));
     }
 
     @Override

@@ -38,6 +38,10 @@ public final class Handshake {
         if (open.getResume() && (open.getGeneration() < 0 || open.getGeneration() == FIRST_GENERATION)) {
             throw Failure.BAD_REQUEST.because("a new generation must be from 2 to " + Long.MAX_VALUE);
         }
+        if (open.getWithdraw()
+                && (open.getResume() || open.getSession() == 0 || open.getGeneration() == ANY_GENERATION)) {
+            throw Failure.BAD_REQUEST.because("`withdraw` needs `session` and `generation`, and no `resume`");
+        }
     }
 
     /** A first stream has nothing to repeat, and since 0.3.0 a library's later ones show their generation. */
@@ -80,13 +84,15 @@ public final class Handshake {
         boolean foreign = isOfOtherCluster(open, clusterId);
         if (!open.getResume() && open.getGeneration() != ANY_GENERATION) {
             long shown = foreign ? NO_GENERATION : open.getGeneration();
-            return new Opening(kind, false, shown, ANY_GENERATION, mask(open, clusterId));
+            Opening.Kind purpose = open.getWithdraw() ? Opening.Kind.WITHDRAWAL : kind;
+            return new Opening(purpose, false, shown, ANY_GENERATION, mask(open, clusterId), open.getSession());
         }
         long follows = foreign ? NO_GENERATION : open.getFollows();
         if (follows == ANY_GENERATION && (kind.isStream() ? !isUnversionedLibrary(open) : open.getResume())) {
             follows = FIRST_GENERATION;
         }
-        return new Opening(kind, open.getResume(), open.getGeneration(), follows, mask(open, clusterId));
+        return new Opening(
+                kind, open.getResume(), open.getGeneration(), follows, mask(open, clusterId), open.getSession());
     }
 
     /**

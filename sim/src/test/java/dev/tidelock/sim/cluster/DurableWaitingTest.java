@@ -101,6 +101,30 @@ class DurableWaitingTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "detached", "restored"})
+    void aWithdrawalEndsOnlyTheRequestsOfItsOwner(String state) {
+        Service leaver = ownedBy(1, Opening.Kind.STREAM);
+        leaver.takeAll(2);
+        cluster.run(50);
+        if (!state.equals("open")) {
+            strike(state.equals("detached") ? Mishap.FORWARDER_DIES : Mishap.FAILOVER, "out", leaver);
+        }
+        Service sharer = ownedBy(2, Opening.Kind.STREAM);
+        sharer.take();
+        ownedBy(1, Opening.Kind.WITHDRAWAL);
+        cluster.open("in").putAll(List.of(item(1), item(2)));
+        cluster.run(50);
+        sharer.take();
+
+        assertThat(sharer.hears()).containsExactly("1 completed");
+    }
+
+    private Service ownedBy(long owner, Opening.Kind kind) {
+        var opening = new Opening(kind, false, Opening.FIRST_GENERATION, Opening.ANY_GENERATION, 0, owner);
+        return new Service(cluster, "out", "reader", opening);
+    }
+
     @Test
     void aPeekRenewsNoLease() {
         strike(Mishap.FAILOVER, "out", takeOne(NO_TIMEOUT));
