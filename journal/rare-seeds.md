@@ -120,8 +120,17 @@ Of a planned 123,000, only 31,000 ran: 2,000,000 to 2,030,999, on three versions
 |---|---|---|
 | 2000348 and seven more | Not read | They pass with the two causes above mended. |
 | 2001371 and seven more | In the five that were read, the oracle took a buffer that `max-bytes` had closed for a full one. | They pass. |
-| 2023137, 2024711 | A limit had closed a buffer of the step, so the refusals are true. The oracle did not know: `Limiter.isReached` is up to 40 ms old, and ignores a full disk. | **Not mended** |
-| 2023098 | A put before a `lossy` was refused after 5 ms, in a region of one fragment. Its partner's first request had timed out behind others, and the next waited behind that gap. By reading, that port was then neither ready nor a reason. | **Not mended** |
-| 2025627 | A put at a running total was refused, in a seed with a full disk. The cause is not known. | **Not mended** |
 
-`SimulationTest` runs the last four, and skips them while they fail.
+Later ranges found more. `SimulationTest` runs a seed or more of each row.
+
+| Seeds | Cause | Whose fault |
+|---|---|---|
+| 2023098, 2103561 | A put before a `lossy` was refused while its partner's requests had a gap. | [The engine's](bugs/refused-before-word-comes.md) |
+| 2037022, 2084071 | A put was refused since its part had used up its share of `max-bytes`. | The same |
+| Polled 2926 | A put was refused at a join's last places while another input had a round. | The same |
+| 2023137, 2025627, 2034042, 2048247 | A full disk had closed a buffer of the step. | The oracle's. It now reads both limits from the logs after each commit. |
+| 2024711 | `max-bytes` had been reached, and the leader had yet to hear that it no longer was. | The oracle's. A limit now counts for three more periods of the hosts' exchange. |
+| 2055891 | A `lossy` could pass its item only into a failing expression before a closed buffer. The reference would lose it, but no failure may drop an item silently. | The oracle's |
+| 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | The oracle's. It counts unrelated firings together only if none of the others is allowed alone. |
+
+Firing the last kind together would turn such a refusal into a loss. It would need two step ids for one decision, and was not tried.

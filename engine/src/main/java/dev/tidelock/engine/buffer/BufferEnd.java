@@ -89,6 +89,9 @@ public final class BufferEnd extends OwnEnd {
     /** A limit of storage on this shard keeps new items out. Only at an end that is weighed. */
     private boolean closed;
 
+    /** It keeps them out only since a part of the buffer {@linkplain BacklogQuota#awaitsShare awaits a share}. */
+    boolean awaitsShare;
+
     public BufferEnd(EndStore store, Region region, int index, Buffer buffer) {
         super(store, region, index);
         this.buffer = buffer;
@@ -324,6 +327,11 @@ public final class BufferEnd extends OwnEnd {
     }
 
     @Override
+    public boolean awaitsWord() {
+        return awaitsShare && kind() == End.Kind.PUSH;
+    }
+
+    @Override
     public boolean isOverdue() {
         return half != null && !hasSupply() && half.questions.areOverdue();
     }
@@ -394,7 +402,11 @@ public final class BufferEnd extends OwnEnd {
                         : region.part.backlog.limitOf(store) != null || coupling.isAtLimit());
         boolean refuses = kind() == End.Kind.PUSH
                 && (closes || (half instanceof BufferHalf.Writing writing && writing.isOtherClosed()));
-        if (closed != closes || takesOnlyBacklog != refuses) {
+        boolean awaits = closes
+                ? region.part.backlog.awaitsShare()
+                : refuses && half instanceof BufferHalf.Writing other && other.otherAwaitsShare;
+        if (closed != closes || takesOnlyBacklog != refuses || awaitsShare != awaits) {
+            awaitsShare = awaits;
             closed = closes;
             takesOnlyBacklog = refuses;
             review();

@@ -121,6 +121,8 @@ abstract sealed class BufferHalf {
         /** While the reading half takes only items of a backlog, it has places for those below this index. */
         private OptionalLong backlogLimit = OptionalLong.empty();
 
+        boolean otherAwaitsShare;
+
         private boolean mayRenumber;
         private boolean trustsCredit;
         private boolean heard;
@@ -249,6 +251,7 @@ abstract sealed class BufferHalf {
             backlogLimit = credit.getBacklogPlaces() > 0
                     ? OptionalLong.of(limit + credit.getBacklogPlaces())
                     : OptionalLong.empty();
+            otherAwaitsShare = credit.getAwaitsShare();
             end.judgeStorage();
             notePeerRecovery(credit.getOwnRecovery());
             if (offset != before.offset() || before.unsentFrom() != Effect.Credit.UNMARKED) {
@@ -380,6 +383,7 @@ abstract sealed class BufferHalf {
                     .setReceived(end.store.items().end())
                     .setLimit(limit)
                     .setBacklogPlaces(Math.max(0, end.placesLimit() - limit))
+                    .setAwaitsShare(end.awaitsShare)
                     .setPaused(end.refusesCrossing() || awaitsThaw)
                     .setSkipped(skipped)
                     .setRewinds(rewinds)

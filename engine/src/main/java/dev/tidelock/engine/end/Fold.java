@@ -22,6 +22,8 @@ public abstract class Fold extends LiveEnd {
     /** And of those that are out of service, whose requests are not offered. */
     private final BitSet closed = new BitSet();
 
+    private final BitSet awaitingWord = new BitSet();
+
     protected Fold(End definition, Region region, int offeredIndex, List<OwnEnd> ports) {
         super(definition, region, region.own, offeredIndex);
         this.ports = ports;
@@ -58,6 +60,10 @@ public abstract class Fold extends LiveEnd {
 
     /** Called in place of offering one of its ports. */
     public void noteChange(OwnEnd port) {
+        if (awaitingWord.get(port.index) != port.awaitsWord()) {
+            awaitingWord.flip(port.index);
+            changed();
+        }
         if (unknown.get(port.index) == port.isKnown() || closed.get(port.index) != port.isOutOfService()) {
             unknown.set(port.index, !port.isKnown());
             closed.set(port.index, port.isOutOfService());
@@ -69,6 +75,11 @@ public abstract class Fold extends LiveEnd {
     @Override
     public boolean isOutOfService() {
         return !region.part.isRunning();
+    }
+
+    @Override
+    public boolean awaitsWord() {
+        return !awaitingWord.isEmpty();
     }
 
     @Override

@@ -285,6 +285,14 @@ public abstract class LiveEnd {
     /** Whether it may look empty though it is not, since a lane {@linkplain Lane#hasMore has more}. */
     public abstract boolean awaitsItems();
 
+    /**
+     * Whether it is uncertain or closed only until word comes that is due within seconds: a client's missing request, or another share of
+     * {@code max-bytes}. No request is refused for that.
+     */
+    public boolean awaitsWord() {
+        return false;
+    }
+
     /** Whether an item or a place may have been there at that ticket, though no step can use it yet. No request is refused for its lack. */
     public boolean mayHaveUnseen(long ticket) {
         return awaitsItems() && !hasSupply();

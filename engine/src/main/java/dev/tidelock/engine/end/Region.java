@@ -53,6 +53,9 @@ public abstract class Region {
 
     public final List<OwnEnd> bufferEnds = new ArrayList<>(0);
 
+    /** So many of its ports {@linkplain LiveEnd#awaitsWord await word}. */
+    public int portsAwaitingWord;
+
     private final int firstEnd;
     private final boolean readsItems;
     private final boolean hasRivalWriters;
@@ -193,6 +196,11 @@ public abstract class Region {
     /** See {@link OwnEnd#isUnsettled}. */
     public boolean isUnsettled() {
         return bufferEnds.stream().anyMatch(OwnEnd::isUnsettled);
+    }
+
+    /** See {@link LiveEnd#awaitsWord}. */
+    public boolean awaitsWord() {
+        return portsAwaitingWord > 0 || bufferEnds.stream().anyMatch(OwnEnd::awaitsWord);
     }
 
     /** See {@link OwnEnd#isOverdue}. */

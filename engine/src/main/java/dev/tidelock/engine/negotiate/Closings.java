@@ -10,6 +10,7 @@ import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Fold;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
@@ -210,6 +211,7 @@ final class Closings {
                 judgeAll(negotiation.view());
             }
             if (isMending
+                    || negotiation.view().ends().anyMatch(LiveEnd::awaitsWord)
                     || closing.entrySet().stream()
                             .anyMatch(entry -> isUndecided(entry.getKey()) && isPatient(entry.getValue()))) {
                 judgeLater.schedule();
@@ -319,12 +321,18 @@ final class Closings {
                 && coordinator.isIdle()
                 && step.ends().stream()
                         .allMatch(end -> view.holds(view.end(end))
-                                && !question.expected().test(end))
+                                && !question.expected().test(end)
+                                && !mayGetRoom(view.end(end), request))
                 && view.ends().noneMatch(end -> awaitsRelease(end) || (hasRivals && mayBecomeAReason(end, request)));
     }
 
+    /** The question counts on room that the planner does not have yet: another share, or a join's last places once its rounds are over. */
+    private boolean mayGetRoom(LiveEnd end, Closing request) {
+        return end.awaitsWord() || (end instanceof OwnEnd own && own.isJoinInput() && isWorthWaitingFor(end, request));
+    }
+
     private boolean mayBecomeAReason(LiveEnd end, Closing request) {
-        return awaitsItems(end) || (isPatient(request) && isInFlux(end));
+        return awaitsItems(end) || isWorthWaitingFor(end, request);
     }
 
     /** Undecided until another thread has answered. What it saw was there after the timeout, so its word stands however late it comes. */
@@ -363,7 +371,6 @@ final class Closings {
         LiveEnd port = lane.end;
         long heardTicket = request.ticket;
         long askedTicket = request.askedTicket;
-        boolean isPatient = isPatient(request);
         Outlook outlook = new Outlook(view) {
             // It is then supposed to have any item.
             @Override
@@ -376,7 +383,7 @@ final class Closings {
             public boolean certain(int end) {
                 return awaitsItems(view.end(end))
                         ? view.end(end).servedTicket < heardTicket
-                        : super.certain(end) || (isPatient && isInFlux(view.end(end)));
+                        : super.certain(end) || isWorthWaitingFor(view.end(end), request);
             }
 
             @Override
@@ -396,10 +403,13 @@ final class Closings {
                 outlook,
                 end -> isAboutToOffer(view.end(end), askedTicket)
                         || view.waits.isExpectedBack(end, heardTicket)
-                        || (isPatient
-                                && isInFlux(view.end(end))
+                        || (isWorthWaitingFor(view.end(end), request)
                                 && view.end(end).isOutOfService()
                                 && view.end(end).hasSupply()));
+    }
+
+    private boolean isWorthWaitingFor(LiveEnd end, Closing request) {
+        return (isPatient(request) || end.awaitsWord()) && isInFlux(end);
     }
 
     private boolean isPatient(Closing request) {

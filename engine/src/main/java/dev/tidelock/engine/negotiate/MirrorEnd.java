@@ -25,6 +25,7 @@ final class MirrorEnd extends LiveEnd {
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean certain;
+    private boolean awaitsWord;
     private int cellRoom = Integer.MAX_VALUE;
     private boolean wanted;
     private int lanesWithMore;
@@ -66,6 +67,7 @@ final class MirrorEnd extends LiveEnd {
         loanUnreported |= loanChanged;
         blocked = offer.getBlocked();
         certain = offer.getCertain();
+        awaitsWord = offer.getAwaitsWord();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
         answersQuestions = offer.getHalf();
@@ -154,6 +156,11 @@ final class MirrorEnd extends LiveEnd {
                 || (awaitsItems()
                         && kind().source()
                         && lanes.values().stream().anyMatch(lane -> lane.more && Drops.firstKept(lane) == null));
+    }
+
+    @Override
+    public boolean awaitsWord() {
+        return awaitsWord;
     }
 
     @Override

@@ -123,7 +123,7 @@ public final class Negotiation {
     public boolean awaitsVerdict(Lane lane) {
         boolean waits = view != null && !view.waits.isIdle();
         boolean attempts = view != null && view.attempts.areUnderWay();
-        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.isUnsettled()) {
+        if (tree.neighbours().isEmpty() && !waits && !attempts && !region.isUnsettled() && !region.awaitsWord()) {
             return false;
         }
         if (waits) {

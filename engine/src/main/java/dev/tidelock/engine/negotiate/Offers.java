@@ -195,6 +195,7 @@ final class Offers {
                 .setHolder(end.holder)
                 .setLoan(end.loan)
                 .setCertain(end.isCertain())
+                .setAwaitsWord(end.awaitsWord())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBacklog(end.takesOnlyBacklog || end.givesBacklog)
                 .setBusy(end.busy);

@@ -33,7 +33,9 @@ class Outlook implements Ends {
 
     @Override
     public boolean keepsOut(int sink, int origin, @Nullable Value item) {
-        return view.keepsOut(sink, origin, item) && !view.end(sink).mayAwait(item);
+        return view.keepsOut(sink, origin, item)
+                && !view.end(sink).mayAwait(item)
+                && !view.end(sink).awaitsWord();
     }
 
     @Override

@@ -146,6 +146,11 @@ public final class BacklogQuota {
         return lacksDisk || othersLackDisk ? StorageLimit.DISK : null;
     }
 
+    /** Whether the part has used up its share of a limit that the connector is not known to have reached. */
+    public boolean awaitsShare() {
+        return bytes >= partBytes && bytes + othersBytes < maxBytes && connectorLimit() == null;
+    }
+
     /** Whether a limit is set or met anywhere in the connector. */
     public boolean applies() {
         return isLimited() || lacksDisk || othersLackDisk;

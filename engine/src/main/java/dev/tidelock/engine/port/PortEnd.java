@@ -210,6 +210,11 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     }
 
     @Override
+    public boolean awaitsWord() {
+        return gaps.areAwaited() && canBeReason();
+    }
+
+    @Override
     public boolean isOverLimit() {
         return lanesOverLimit > 0;
     }

@@ -187,7 +187,10 @@ final class Timeouts {
         Chain owner = lane.port.owner;
         return lane.isInDoubt()
                 ? lane.isHeld() && !lane.aside && owner != null && lane.port.region.reaches(owner.shard())
-                : lane.kept.hasRoomForTimeout() && !lane.kept.isOverLimit() && !lane.port.region.isOverdue();
+                : lane.kept.hasRoomForTimeout()
+                        && !lane.kept.isOverLimit()
+                        && !lane.port.region.isOverdue()
+                        && !lane.port.region.awaitsWord();
     }
 
     /** Takes that wait only for their turn to be refused are not given up. */
@@ -392,6 +395,9 @@ final class Timeouts {
         }
         if (lane.kept.isOverLimit()) {
             return "the client keeps too many outcomes to be served just now; say done";
+        }
+        if (request.seq == lane.position() && lane.port.region.awaitsWord()) {
+            return "its verdict waits for a request or for room that is on its way";
         }
         return lane.kept.hasRoomForTimeout()
                 ? "an earlier seq is still waiting"

@@ -1,6 +1,10 @@
 package dev.tidelock.sim.cluster;
 
 import dev.tidelock.engine.BacklogUse;
+import dev.tidelock.engine.store.Items;
+import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.model.End;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,9 +14,14 @@ import java.util.stream.Collectors;
 final class Limiter {
     private static final long PERIOD_NANOS = 40 * Clock.MILLISECOND;
 
+    /** A leader hears of another's use up to a period after that was read, and goes by it for one more. The other half of a buffer then tells it. */
+    private static final long WORD_NANOS = 3 * PERIOD_NANOS;
+
     private final World world;
     private final Map<Integer, List<BacklogUse>> uses = new TreeMap<>();
     private long diskBytes = Long.MAX_VALUE;
+    private boolean isSavedAtLimit;
+    private long heardUntilNanos = Long.MIN_VALUE;
 
     Limiter(World world) {
         this.world = world;
@@ -29,13 +38,51 @@ final class Limiter {
 
     /** Whether the connector's {@code max-bytes} leaves less than a byte for each part. */
     boolean isReached() {
-        List<BacklogUse> all = uses.values().stream().flatMap(List::stream).toList();
-        long bytes = all.stream().mapToLong(use -> use.bytes() + 1).sum();
-        return all.stream().anyMatch(use -> bytes > use.maxBytes());
+        return exceedsMaxBytes(uses.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(use -> use.bytes() + 1)
+                .sum());
+    }
+
+    /** Whether the connector is at {@code max-bytes} or lacks disk, or was so lately that a leader cannot know better. */
+    boolean mayHoldWritersBack() {
+        return isReached() || isSavedAtLimit || world.clock.nanos() <= heardUntilNanos;
+    }
+
+    /** To be called after each commit. */
+    void review() {
+        if (uses.isEmpty()) {
+            return;
+        }
+        if (isSavedAtLimit) {
+            noteLimit();
+        }
+        List<PartStore> parts = world.shards.keySet().stream()
+                .flatMap(shard -> world.auditor.saved(shard, world.operator.deployment()).stream())
+                .toList();
+        IdentityHashMap<Items, Long> liveBytes = new IdentityHashMap<>();
+        parts.stream()
+                .flatMap(part -> part.ends().stream())
+                .filter(stored ->
+                        stored.end().kind() == End.Kind.PUSH || stored.end().kind() == End.Kind.POP)
+                .forEach(stored -> liveBytes.put(stored.items(), stored.liveBytes()));
+        long bytes = parts.size()
+                + liveBytes.values().stream().mapToLong(Long::longValue).sum();
+        isSavedAtLimit =
+                exceedsMaxBytes(bytes) || liveBytes.keySet().stream().anyMatch(items -> items.diskBytes() > diskBytes);
+    }
+
+    private boolean exceedsMaxBytes(long bytes) {
+        return uses.values().stream().flatMap(List::stream).anyMatch(use -> bytes > use.maxBytes());
+    }
+
+    private void noteLimit() {
+        heardUntilNanos = world.clock.nanos() + WORD_NANOS;
     }
 
     private void exchange() {
         if (isReached()) {
+            noteLimit();
             world.count("max-bytes is reached");
         }
         if (uses.values().stream().flatMap(List::stream).anyMatch(BacklogUse::lacksDisk)) {

@@ -205,7 +205,8 @@ final class RefusalOracle {
             if (!state.certain(end) || state.position(end) >= limit) {
                 note(end, false, null);
             }
-            if (state.mayBeLimited(end)) {
+            if (state.ends.get(end).end().kind() == End.Kind.PUSH && world.limiter.mayHoldWritersBack()) {
+                note(end, false, null);
                 line(end).add(Optional.of(new Supply(end, null, true)));
             }
         }

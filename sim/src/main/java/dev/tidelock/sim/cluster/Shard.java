@@ -79,6 +79,7 @@ final class Shard {
     private void inspect(ByteString record) {
         world.auditor.apply(id, record, world.refusalOracle::noteSupplies);
         world.savedRequestOracle.review();
+        world.limiter.review();
         world.refusalOracle.review();
         witness.add(record);
     }

@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -111,11 +110,21 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say, and skipped while it does. */
     @ParameterizedTest
-    @ValueSource(longs = {2023098, 2023137, 2024711, 2025627})
+    @ValueSource(longs = {2023098, 2023137, 2024711, 2025627, 2034042, 2037022, 2048247, 2055891})
     void noRequestWithAStepIsRefusedBesideAGapOrALimit(long seed) {
-        assumeThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
+    @Test
+    void norAtTheLastPlacesOfAJoin() {
+        assertThat(Seeds.run(Simulation::runPolled, 2926, 1).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2038526, 2045698})
+    void aHighInputRulesOutALowPutBeforeALossy(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
     @Test

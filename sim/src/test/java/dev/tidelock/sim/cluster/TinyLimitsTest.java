@@ -409,6 +409,21 @@ class TinyLimitsTest {
         assertThat(shard.heldBytes()).isBetween(100_000L, 140_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"in=0 x=0 y=0 out=1", "in=0 x=0 y=1 out=1", "in=0 x=1 y=1 out=1", "in=1 x=0 y=2 out=3"})
+    void noPutIsRefusedBeforeTheConnectorIsAtItsLimit(String placement) {
+        Limited shard = new Limited("(in, out) { sync(in, x) fifo<9999>(x, y) sync(y, out) }", placement, 100_000);
+        Service in = shard.cluster.open("in");
+        shard.pass(3000, () -> {
+            if (in.refusals() == 0) {
+                in.poll(0, item(0, 10_000));
+            }
+        });
+
+        assertThat(in.refusals()).isOne();
+        assertThat(shard.heldBytes()).isGreaterThan(80_000L);
+    }
+
     private static List<String> names(CharSequence body, String pattern) {
         return Pattern.compile("\\b(" + pattern + ")\\b")
                 .matcher(body)

@@ -4,9 +4,11 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,6 +255,34 @@ class TrueRefusalsTest {
         cluster.run(100, load);
 
         assertThat(cluster.count("refusals")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 x=0 gate=1", "in=0 x=1 gate=1", "in=1 x=0 gate=0", "in=1 x=0 gate=2"})
+    void aLossyRefusesNoPutWhileItsPartnerLacksARequest(String placement) {
+        for (boolean takes : List.of(true, false)) {
+            for (int pause : List.of(20, 1000)) {
+                Lockstep cluster = new Lockstep(
+                        "(in, gate) { lossy(in, x) %s(x, gate) }".formatted(takes ? "sync" : "syncdrain"), placement);
+                Service writer = cluster.open("in");
+                Service partner = cluster.open("gate");
+                LongConsumer ask = takes
+                        ? seq -> partner.session.take(seq, Session.NO_TIMEOUT)
+                        : seq -> partner.session.put(seq, item(seq), Session.NO_TIMEOUT);
+                cluster.run(1500);
+                ask.accept(2);
+                cluster.run(50);
+
+                writer.session.put(1, item(1), 0);
+                cluster.run(pause);
+                ask.accept(1);
+                cluster.run(50);
+                writer.session.put(1, item(1), 0);
+
+                assertThat(writer.hears()).endsWith("1 completed");
+                assertThat(partner.hears()).containsExactly("1 completed");
+            }
+        }
     }
 
     private static void assertThatTakesComplete(Lockstep cluster, int count) {
