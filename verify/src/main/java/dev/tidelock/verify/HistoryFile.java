@@ -2,20 +2,18 @@ package dev.tidelock.verify;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.tidelock.model.Json;
-import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,13 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a history from JSON Lines. Fields that it does not know are ignored. */
 final class HistoryFile {
-    /** A line is one level deeper than its value. */
-    private static final JsonFactory FILES = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(JsonParsers.MAX_DEPTH + 1)
-                    .build())
-            .build();
-
     private static final ObjectReader READER =
             Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
@@ -44,7 +35,7 @@ final class HistoryFile {
 
     /** A line that is marked {@code drained} goes to both consumers. */
     static void read(Path file, Consumer<Call> sink, Consumer<Call> drained) throws IOException {
-        try (JsonParser parser = FILES.createParser(file.toFile())) {
+        try (JsonParser parser = Values.MAPPER.createParser(file.toFile())) {
             int line = 1;
             try {
                 while (parser.nextToken() != null) {
@@ -83,7 +74,7 @@ final class HistoryFile {
     /** Keeps numbers as they were written: to an expression, 1.0 and 1e0 are not the same type as 1. */
     private static ByteString copy(JsonParser parser) throws IOException {
         ByteString.Output bytes = ByteString.newOutput();
-        try (JsonGenerator json = FILES.createGenerator(bytes)) {
+        try (JsonGenerator json = Values.MAPPER.createGenerator(bytes)) {
             do {
                 if (parser.currentToken().isNumeric()) {
                     json.writeNumber(parser.getText());

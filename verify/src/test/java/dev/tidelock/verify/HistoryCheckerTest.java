@@ -316,6 +316,18 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void aGroupMayBeDeeperThanAnyPutButNoExpressionReadsIt() throws IOException {
+        String join = "sync(m, i[1]) join<\"0\", \"1h\", 9>(i[1..1], o, late) syncdrain(late, late) ";
+        List<String> group = List.of("{\"key\":0,\"items\":[" + DEEPEST + "]}");
+
+        assertThat(checkFile(join + "sync(o, x)", List.of(DEEPEST), group).clean())
+                .isTrue();
+        assertThat(checkFile(join + "filter<\"value.key == 0\">(o, x)", List.of(DEEPEST), List.of())
+                        .clean())
+                .isTrue();
+    }
+
+    @Test
     void anItemNearTheLimitOfCostMayAlsoArrive() throws IOException {
         assertThat(checkFile(transformer("value.contains(value)"), List.of(text(20_000)), List.of("true"))
                         .clean())

@@ -127,6 +127,12 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {2053316, 2060264})
+    void aJoinMayWrapItsOwnLateGroupsUntilTheyAreTooDeep(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
     @Test
     void aPutKeepsItsTurnWhenItsPartnerIsSetAside() {
         assertThat(Seeds.run(Simulation::runMixed, 21558, 1).failures()).isEmpty();

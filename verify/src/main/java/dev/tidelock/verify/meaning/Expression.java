@@ -23,6 +23,7 @@ import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.LongNumbers;
 import dev.tidelock.model.Value;
 import java.io.UncheckedIOException;
@@ -210,7 +211,11 @@ public final class Expression {
             if (argument.opaque()) {
                 throw new ExpressionFailure("opaque bytes are not JSON");
             }
-            bound.put(variables.get(index), toCel(Values.exactTree(argument)));
+            JsonNode item = Values.exactTree(argument);
+            if (argument.size() > JsonParsers.MAX_DEPTH && Values.isTooDeep(item)) {
+                throw new ExpressionFailure("an item is nested too deeply");
+            }
+            bound.put(variables.get(index), toCel(item));
         }
         try {
             Object result = bytes(arguments) < cheapBytes ? program.eval(bound) : program.trace(bound, cost);

@@ -1,12 +1,17 @@
 package dev.tidelock.verify.meaning;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.JsonParsers;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -14,23 +19,50 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Compares items by what they mean: numbers across types, and objects whatever their spacing and order. */
 public final class Values {
+    /** A join or jobs wraps its items, so what it gives may be nested deeper than any put. */
+    public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .maxNestingDepth(Integer.MAX_VALUE)
+                    .build())
+            .streamWriteConstraints(StreamWriteConstraints.builder()
+                    .maxNestingDepth(Integer.MAX_VALUE)
+                    .build())
+            .build());
+
     private Values() {}
+
+    public static Value of(JsonNode tree) {
+        return new Value(Json.write(MAPPER, tree), false);
+    }
+
+    /** Whether it is nested more deeply than an expression reads. */
+    static boolean isTooDeep(JsonNode tree) {
+        List<JsonNode> level = List.of(tree);
+        for (int depth = 0; depth < JsonParsers.MAX_DEPTH && !level.isEmpty(); depth++) {
+            level = level.stream()
+                    .flatMap(JsonNode::valueStream)
+                    .filter(JsonNode::isContainerNode)
+                    .toList();
+        }
+        return !level.isEmpty();
+    }
 
     /** The item as a tree, or a missing node if it is opaque. */
     public static JsonNode tree(Value value) {
-        return value.opaque() ? MissingNode.getInstance() : Json.read(value.bytes(), JsonNode.class);
+        return value.opaque() ? MissingNode.getInstance() : Json.read(MAPPER, value.bytes(), JsonNode.class);
     }
 
     /** As {@link #tree}, with every digit of its numbers. */
     public static JsonNode exactTree(Value value) {
         try {
-            return Json.MAPPER
-                    .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            return MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                     .readTree(value.toString());
         } catch (IOException | NumberFormatException _) {
             // An exponent may be beyond what a BigDecimal takes.
@@ -67,7 +99,7 @@ public final class Values {
         if (value.opaque()) {
             return value.fingerprint();
         }
-        try (JsonParser parser = Json.MAPPER.createParser(value.bytes().newInput())) {
+        try (JsonParser parser = MAPPER.createParser(value.bytes().newInput())) {
             parser.nextToken();
             return key(parser);
         } catch (IOException e) {

@@ -182,7 +182,7 @@ final class Fates {
         for (Op take : reader.completed) {
             JsonNode taken = Values.exactTree(take.item().value());
             if (taken.has("ticket") && taken.has("job")) {
-                Value job = Value.json(taken.path("job").toString());
+                Value job = Values.of(taken.path("job"));
                 int attempt = taken.path("attempt").asInt();
                 attemptsByJob.merge(Values.key(job), attempt, Math::max);
                 Start earlier =
@@ -196,7 +196,7 @@ final class Fates {
                                 : Stream.concat(
                                         Stream.of(taken.path("job")),
                                         taken.path("errors").valueStream()))
-                        .map(item -> Values.key(Value.json(item.toString())))
+                        .map(item -> Values.key(Values.of(item)))
                         .toList();
                 Fate fate = new Fate(items, join ? items.contains(MISSING) : taken.has("errors"), take);
                 fate.previous = latest.put(fate.bad, fate);

@@ -44,7 +44,7 @@ final class SeenTickets implements KeyedModel.Tickets {
             if (work.has("job") && work.has("attempt")) {
                 byAttempt.put(
                         Values.mix(
-                                Values.key(Value.json(work.path("job").toString())),
+                                Values.key(Values.of(work.path("job"))),
                                 work.path("attempt").asInt()),
                         Value.json(work.path("ticket").toString()));
             }
