@@ -483,7 +483,7 @@ Found, both by reading:
 
 In 10504, a `kill-all` took 73 s, which outlasted the readers' timeouts. The library rightly gave an unknown take's item to the next caller, and the audit's client took that for an error.
 Its record, judged as it is, has 486 reports. All 174 of a passed-over take are at the four connectors whose readers had so ended. Elsewhere it reports only requests that were open when the audit stopped,
-and one step whose take was among those. The audit's client is not mended.
+and one step whose take was among those. The audit's client now files such an item under its own take.
 
 `recover` was read, and not run. No run had 3965ca05, the last change to the product. The checker had read that code for the stall which it mends, and missed the cause.
 

@@ -22,8 +22,12 @@ def _abridged(item: dict[str, Any]) -> dict[str, Any]:
 class StreamingClient(Client):
     _session: Any
     _tap: Tap
+    _items: dict[int, Any]  # Completed takes, by seq, that the library gave to a later take's caller.
+    _callers = 0  # Of takes, that wait in the library.
+    _unknown = 0  # Operations that go on without their callers.
 
     async def run(self) -> None:
+        self._items = {}
         library = importlib.import_module("tidelock.aio")
         self._tap = tap_of(self._identity["port"], self._identity["client"])
         async with library.connect([entry["address"] for entry in self._cluster.servers().values()]) as connection:
@@ -33,7 +37,7 @@ class StreamingClient(Client):
 
     async def _ask(self, seq: int, hang_up: bool = False, altered: bool = False) -> None:
         # The library numbers the calls, and hands a take whose outcome was unknown to the next one.
-        while self._session.next_seq < seq or self._is_overdue():
+        while self._session.next_seq < seq or self._unknown or self._is_overdue():
             await asyncio.sleep(0.005)
         exchange = self._tap.begun[seq] = self._begin(seq, self.role.timeout_ms)
         if self.role.method == "put":
@@ -43,11 +47,26 @@ class StreamingClient(Client):
             exchange.request["value"] = _abridged(item)
             self._end(exchange, await self._session.put(item, self.role.timeout_ms / 1000))
         else:
-            self._end(exchange, await self._session.take(self.role.timeout_ms / 1000))
+            await self._take(exchange)
         if exchange.status == 503:
+            self._unknown += 1
             exchange = await self._learn_outcome(exchange)
+            self._unknown -= 1
         self._tap.forget(seq)
         self._settle(seq, exchange)
+
+    async def _take(self, exchange: Exchange) -> None:
+        """A caller may get the item of an earlier take that was unknown. Its own take is then unknown."""
+        self._callers += 1
+        outcome = await self._session.take(self.role.timeout_ms / 1000)
+        self._callers -= 1
+        earlier = self._tap.begun.get(outcome.seq)
+        if earlier and earlier.status == 503 and hasattr(outcome, "item") and outcome.seq not in self._items:
+            self._items[outcome.seq] = outcome
+            exchange.ended, exchange.status = now(), 503
+            exchange.answer = {"outcome": "unknown", "reason": f"its caller got the item of take {outcome.seq}"}
+        else:
+            self._end(exchange, outcome)
 
     def _is_overdue(self) -> bool:
         return bool(self._tap.begun) and expiry(next(iter(self._tap.begun.values()))) < now()
@@ -64,7 +83,9 @@ class StreamingClient(Client):
         elif reason := self._tap.reasons[seq]:
             exchange.ended, exchange.status, exchange.answer = now(), 409, {"outcome": "refused", "reason": reason}
         else:
-            self._end(exchange, await self._session.take())
+            while self._callers and seq not in self._items:
+                await asyncio.sleep(0.005)
+            self._end(exchange, self._items.pop(seq) if seq in self._items else await self._session.take())
         return exchange
 
     def _begin(self, seq: int, timeout_ms: int) -> Exchange:
