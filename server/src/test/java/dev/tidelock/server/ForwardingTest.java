@@ -239,6 +239,20 @@ class ForwardingTest {
     @Test
     void aRequestThatComesTogetherWithItsCloseIsNeverSent() throws Exception {
         assumeTrue(Epoll.isAvailable());
+        int tries = 1;
+        while (!putsAndClosesAtOnce("c" + tries)) {
+            tries++;
+        }
+
+        Thread.sleep(500);
+        assertThat(leader.shard.heard).doesNotContain("open orders/in c" + tries);
+        if (tries == 1) {
+            assertThat(leader.shard.heard).isEmpty();
+        }
+    }
+
+    /** Returns false if it took so long that the cork, which holds for 200 ms, may have let the request go first. */
+    private boolean putsAndClosesAtOnce(String client) throws InterruptedException {
         EventLoopGroup threads = Sockets.newThreads(Thread.ofPlatform().factory(), Coalescing.handlers(() -> false));
         try {
             URI address = URI.create(entry.self().http());
@@ -251,15 +265,14 @@ class ForwardingTest {
                     .sync()
                     .channel();
             long corkedNanos = System.nanoTime();
-            corked.writeAndFlush(Unpooled.copiedBuffer(Http.rawPost("put", PUT), US_ASCII))
+            corked.writeAndFlush(Unpooled.copiedBuffer(
+                            Http.rawPost("put", PUT.replace("'c'", "'" + client + "'")), US_ASCII))
                     .addListener(ChannelFutureListener.CLOSE);
             corked.closeFuture().sync();
-            assumeTrue(System.nanoTime() - corkedNanos < TimeUnit.MILLISECONDS.toNanos(150), "a cork holds for 200 ms");
+            return System.nanoTime() - corkedNanos < TimeUnit.MILLISECONDS.toNanos(150);
         } finally {
             threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
-
-        assertThat(leader.shard.heard.poll(500, TimeUnit.MILLISECONDS)).isNull();
     }
 
     @Test
