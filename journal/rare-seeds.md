@@ -100,7 +100,7 @@ Two of the ten were no fault of the engine: a steady load outran a disk with a c
 | `timed`, 23,000 | 6044, 11134 and 20823, as above |
 | `keyed`, 20,000 | 17993. By reading, the jobs of two keys left in another order than the checker's model has, though each key's were in order. It has been mended since. |
 | `raft`, 20,000 | 16852, which is a known issue |
-| All planted bugs | 117 of 118 are caught. **`release-holds-twice` is not**: it removes a check that has become needless. A patch that really releases twice passed 1,500 seeds too, so that needs a scripted test. |
+| All planted bugs | 117 of 118 are caught. `release-holds-twice` was not: it removed a check that had become needless. A patch that really releases twice passed 1,500 seeds too, since a count of holds went below zero unseen. The engine now checks that, and `SlowVotesTest` catches the patch. |
 
 ## Mixed seeds with tiny limits
 

@@ -473,11 +473,9 @@ public final class Coordinator {
         }
     }
 
-    /** A fragment acknowledges every copy of a decision, but its holds must be let go only once. */
+    /** A fragment acknowledges every copy of a decision, so its share goes with its holds. */
     private static void releaseFallen(Round round, Piece piece) {
-        if (!round.shares.remove(piece) && !piece.isOwn()) {
-            return;
-        }
+        round.shares.remove(piece);
         round.holds.stream()
                 .filter(hold -> hold.end().piece == piece)
                 .forEach(hold -> hold.end().release(hold, false));

@@ -1,5 +1,7 @@
 package dev.tidelock.engine.end;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.turn.Chain;
@@ -367,6 +369,7 @@ public abstract class LiveEnd {
             }
             case ROOM -> reserved -= hold.steps();
         }
+        checkState(uses >= 0 && reasons >= 0, "a hold on %s is released twice", definition);
         if (sifting != null && reasons == 0) {
             sifting.forgetArrivals();
         }

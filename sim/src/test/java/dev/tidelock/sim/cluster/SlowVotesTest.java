@@ -3,7 +3,11 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,5 +77,34 @@ class SlowVotesTest {
             cluster.run(1000);
             assertThat(writer.completions()).isEqualTo(stall + 2);
         }
+    }
+
+    @Test
+    void aShortRoundsHoldsAreReleasedOnceHoweverOftenItIsAcknowledged() {
+        Lockstep cluster = new Lockstep("(a, b, c) { syncdrain(a, b) syncdrain(a, c) }", "a=0 b=1 c=2");
+        Service near = cluster.open("a");
+        Service leaver = cluster.open("b");
+        Service far = cluster.open("c");
+        List<Value> items = List.of(Service.item(1), Service.item(2));
+        leaver.session.identify(1);
+        leaver.putAll(items);
+        far.putAll(items);
+        cluster.host(1).distance = 5;
+        cluster.run(100);
+        near.putAll(items);
+        leaver.session.withdraw(2);
+        cluster.runUntil(50, () -> cluster.count("short_prefixes") == 1);
+
+        // Meanwhile the decision is repeated, and both acknowledge it again.
+        cluster.host(1).delayed = true;
+        cluster.host(2).delayed = true;
+        cluster.run(450);
+        cluster.host(1).delayed = false;
+        assertThatNoException().isThrownBy(() -> cluster.run(10));
+        cluster.host(2).delayed = false;
+        cluster.open("b").session.put(2, items.getLast(), Session.NO_TIMEOUT);
+        cluster.run(1000);
+
+        assertThat(List.of(near, far)).extracting(Service::completions).containsOnly(2);
     }
 }
