@@ -1,10 +1,17 @@
-# Results that pass a waiting error keep their room
+# Results that passed a waiting error kept their room
 
-**Found by** an independent model tester of the fix that [lets results go by](waiting-error-blocks-results.md). With 75 MiB free, 18 of 150 jobs left, and then none.
+**Found by** an independent model tester of the fix that [lets results go by](waiting-error-blocks-results.md). With 75 MiB free, 18 of 150 jobs left, and then none. No release had this bug.
 
-**Cause**, by reading. The results' queue is dropped only up to the first one that waits, so settled ones use up its share of the disk.
+**Cause.** The results' queue was dropped only up to the first one that waited, so settled ones used up its share of the disk.
 
-**Still open.** Two fixes were considered, and neither was built. Settling the error once it pins more than its own size would let renewals use up the disk's reserve. Moving it to the queue's end
-needs a write at an end whose indexes rounds may hold.
+**Fix.** Once the settled results outweigh the waiting ones, or workers are held back, the leader copies the waiting ones to the queue's end and drops all before them. It does so while no round holds a place there,
+and a round that was planned on such a place falls short. Nothing is dropped until all have been copied, or a new leader could honour a later result with the same ticket. No format changes.
 
-**Test.** `passed_results_fill_disk`, expected to fail.
+**Tried.** The first version logged each copy's bytes again. The record now refers to the original, unless that is in a chunk.
+
+**Not chosen.** Settling the error once it pins more than its own size would let renewals use up the disk's reserve. An allowance for that would begin afresh with each leader.
+
+**Seen on the way.** With `--letters 1500000 --value 900000` the script's disk filled in three runs of three, though the chunks did not grow in the two that were watched. Its ballast leaves 75 of the reserve's 192 MiB,
+and the control at that size came down to 25 MiB. The likely cause is the log beside a snapshot of the errors that are in the heap.
+
+**Tests.** `KeyedGrowthTest.resultsThatPassWaitingErrorsKeepNoRoom`, and `passed_results_fill_disk`.

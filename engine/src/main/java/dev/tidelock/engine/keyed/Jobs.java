@@ -119,7 +119,7 @@ final class Jobs implements Kind {
     }
 
     /** A result, by its index in their queue. */
-    private record Deferred(long index, boolean isError) {}
+    private record Deferred(long index, int bytes, boolean isError) {}
 
     private final Primitive.Jobs definition;
     private final Table table;
@@ -153,9 +153,12 @@ final class Jobs implements Kind {
 
     /**
      * Jobs whose results wait for room on the disk, in the order of those. Their leases do not end. Later results go by, but stay in the queue,
-     * where a new leader finds their tickets used.
+     * where a new leader finds their tickets used, until these are {@linkplain #requeueDeferred copied} behind them.
      */
     private final SequencedMap<Job, Deferred> deferred = new LinkedHashMap<>();
+
+    /** The queue keeps all its results until no deferred one lies below this index. */
+    private long requeuedBelow = Long.MIN_VALUE;
 
     private long nextResult;
     private int undecidedRenewals;
@@ -227,13 +230,12 @@ final class Jobs implements Kind {
                         && hasNewResults()
                         && mayFinish()
                         && (result = resultAt(nextResult)) != null
-                        && receive(JobResult.of(result)); ) {
+                        && receive(JobResult.of(result), result.size()); ) {
             nextResult++;
         }
-        results.dropBefore(
-                deferred.isEmpty()
-                        ? nextResult
-                        : deferred.firstEntry().getValue().index());
+        if (requeueDeferred()) {
+            results.dropBefore(firstUnsettled());
+        }
         resultCache.trim();
         if (results.items.size() > 0 && table.pager.isAsked()) {
             readAhead(results.items
@@ -525,8 +527,7 @@ final class Jobs implements Kind {
 
     /** A result that has yet to be read may have come in time, and so may one that deferred results keep out. */
     private boolean mayEndLeases() {
-        return !hasNewResults()
-                && (deferred.isEmpty() || (room(RESULT) > 0 && !results.isAtLimit() && !results.isOverLimit()));
+        return !hasNewResults() && (deferred.isEmpty() || !keepsResultsOut());
     }
 
     /** Null while it is on disk. */
@@ -535,12 +536,14 @@ final class Jobs implements Kind {
     }
 
     /** Returns false while the job is on disk, or the ticket's take is in doubt here, though its worker may have heard of it. */
-    private boolean receive(JobResult result) {
+    private boolean receive(JobResult result, int bytes) {
         Job job = unfinished.get(result.ticket().job());
-        if (job == null
-                || job.serial != result.ticket().serial()
-                || job.state == State.WAITING
-                || deferred.containsKey(job)) {
+        if (job == null || job.serial != result.ticket().serial() || job.state == State.WAITING) {
+            return true;
+        }
+        if (deferred.containsKey(job)) {
+            // It must not come to lie before the copy of the result that used its ticket.
+            requeuedBelow = firstUnsettled() < requeuedBelow ? nextResult + 1 : requeuedBelow;
             return true;
         }
         if (job.state == State.OFFERED) {
@@ -548,10 +551,53 @@ final class Jobs implements Kind {
         }
         if (needsDisk(job, result) && !hasDiskFor(job, result.error() != null)) {
             leased.remove(job);
-            deferred.put(job, new Deferred(nextResult, result.error() != null));
+            deferred.put(job, new Deferred(nextResult, bytes, result.error() != null));
             return true;
         }
         return settle(job, result);
+    }
+
+    private long firstUnsettled() {
+        return deferred.isEmpty()
+                ? nextResult
+                : deferred.firstEntry().getValue().index();
+    }
+
+    /** The queue shrinks only at its front, so this copies deferred results to its end. Returns false while some have yet to be. */
+    private boolean requeueDeferred() {
+        if (!deferred.isEmpty() && table.part.isRunning() && !hasResultsToSettle() && results.undecided() == 0) {
+            if (firstUnsettled() >= requeuedBelow && deferredPinTooMuch()) {
+                requeuedBelow = nextResult;
+            }
+            for (Value result;
+                    firstUnsettled() < requeuedBelow
+                            && !results.awaitsSealing()
+                            && (result = resultAt(firstUnsettled())) != null; ) {
+                results.recall(firstUnsettled());
+                var first = deferred.pollFirstEntry();
+                deferred.put(
+                        first.getKey(),
+                        new Deferred(
+                                nextResult++, result.size(), first.getValue().isError()));
+                results.add(result);
+            }
+        }
+        return firstUnsettled() >= requeuedBelow;
+    }
+
+    /** Whether the settled results among them outweigh them, or help to keep workers out. */
+    private boolean deferredPinTooMuch() {
+        return nextResult - firstUnsettled() > deferred.size()
+                && (keepsResultsOut()
+                        || results.items.bytes()
+                                > 2
+                                        * deferred.values().stream()
+                                                .mapToLong(Deferred::bytes)
+                                                .sum());
+    }
+
+    private boolean keepsResultsOut() {
+        return room(RESULT) <= 0 || results.isAtLimit() || results.isOverLimit();
     }
 
     /** Returns false if one that has room is left. */

@@ -7,6 +7,8 @@ import dev.tidelock.engine.Chunk;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -88,6 +90,54 @@ class KeyedGrowthTest {
         next.takeAll(2);
         disk.run(100);
         assertThat(next.taken).singleElement().asString().endsWith("\"attempt\":2,\"job\":" + postponed + "}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ''", "12, ''", "12, in=0 work=0 out=0 failed=0 r=0 result=1"})
+    void resultsThatPassWaitingErrorsKeepNoRoom(int errors, String placement) {
+        SteppedDisk disk = diskOf(new Lockstep(
+                "(in, work, result, out, failed) { filter<\"true\">(result, r) jobs<\"\", \"1h\", 3, 1000>(in, work, r, out, failed) }",
+                placement));
+        Service work = disk.cluster.open("work");
+        List<Service> results = new ArrayList<>(List.of(disk.cluster.open("result")));
+        List<Service> outs = new ArrayList<>(List.of(disk.cluster.open("out")));
+        disk.cluster
+                .open("in")
+                .putAll(IntStream.range(0, COUNT).mapToObj(Service::item).toList());
+        work.takeAll(COUNT);
+        disk.run(100);
+        BiConsumer<Integer, String> answer = (job, fields) -> {
+            results.getLast()
+                    .put(Value.json("{\"ticket\":%s,%s}"
+                            .formatted(Values.tree(work.taken.get(job)).path("ticket"), fields)));
+            disk.run(10, () -> outs.getLast().keepOpen(1));
+        };
+        int postponed = 60;
+        IntStream.range(0, postponed).forEach(job -> answer.accept(job, "\"retryMs\":3600000,\"error\":" + LARGE));
+        disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
+
+        for (int job = postponed; job < COUNT; job++) {
+            if (job % 5 == 0 && job < postponed + 5 * errors) {
+                answer.accept(job, "\"error\":" + Loads.text(200_000));
+            }
+            // After an error it comes too late, also for a new leader.
+            answer.accept(job, "\"value\":" + LARGE);
+            if (job % 29 == 0) {
+                disk.run(200, () -> outs.getLast().keepOpen(1));
+                disk.cluster.elect(0);
+                disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
+                results.add(new Service(disk.cluster, "result", "after" + job, false));
+                outs.add(new Service(disk.cluster, "out", "after" + job, false));
+            }
+        }
+        disk.run(2000, () -> outs.getLast().keepOpen(1));
+        assertThat(Loads.completions(outs)).isEqualTo(COUNT - postponed - errors);
+
+        disk.cluster.host(0).engine.admin().limitBacklogs(Long.MAX_VALUE, Map.of());
+        Service next = new Service(disk.cluster, "work", "next", false);
+        next.takeAll(errors + 1);
+        disk.run(500);
+        assertThat(next.taken).hasSize(errors).allMatch(job -> job.toString().contains("\"attempt\":2"));
     }
 
     @ParameterizedTest
