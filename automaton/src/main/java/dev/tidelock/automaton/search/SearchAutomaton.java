@@ -187,7 +187,14 @@ final class SearchAutomaton implements Automaton {
         }
         search.reset();
         step.clear();
-        return !undecided.isEmpty() && searchFromTakes(step);
+        if (!undecided.isEmpty() && searchFromTakes(step)) {
+            return true;
+        }
+        OversizeSteps passedOver = oversize;
+        if (passedOver != null) {
+            passedOver.refuseTakes(seen, step);
+        }
+        return false;
     }
 
     /**
@@ -227,7 +234,7 @@ final class SearchAutomaton implements Automaton {
             step.clear();
             if (gaveUp) {
                 lastUndecidedTake = port;
-                step.leaveUndecided(port);
+                step.refuseTake(port, Search.PAST_LIMIT);
                 break;
             }
         }

@@ -184,9 +184,7 @@ final class Finder {
     }
 
     private void refuseUndecided() {
-        for (int port : step.undecidedTakes()) {
-            undecided.refuseFirstAt(view.end(port));
-        }
+        step.refusedTakes().forEach((port, cause) -> undecided.refuseFirstAt(view.end(port), cause));
     }
 
     private boolean holdsMuch() {
