@@ -10,4 +10,10 @@ channel that waits for a partner, only the closed step could.
 **Tried and undone.** The ceiling spared each buffer that leads to a long one, itself included, or to a `join` or a channel that combines items. All 100 items came out, but
 [the limit no longer bounded a loop that multiplies its items](growing-loop-ignores-max-bytes.md). No rule can tell such a loop from one that is about to end, and a full disk harms other connectors too.
 
+**Why no schedule helps.** In the test's loop, the first grown item comes round only after all 100 have grown, since the buffer keeps their order. In its pairing, 99 must be stored before the partner is reached.
+So every run that delivers an item holds 10 MB first, and more items make that any size. A connector can be bounded or always drain, and the bound was kept.
+
+**Not chosen.** A buffer in a loop could keep the number of items that it has at the ceiling, whatever their size. That would drain both loops and still stop one that multiplies. But each item could grow to 1 MiB,
+so a limit of 1 MiB would allow gigabytes, and the pairing would still stop.
+
 **Test.** `TinyLimitsTest.itemsThatGrowAreNotHeldBackWhereNoReaderCouldHelp` is expected to fail, with a loop, a loop through a delay, and a pairing.

@@ -10,5 +10,6 @@ each was charged more than that for its definition when it was deployed.
 
 **Still open.** A neighbour's cell cannot grow past 256 bytes until a hoarder shrinks (`--bytes 1000000`), and its `join` holds only a few groups.
 Ending that needs cells on disk. Reserving 2 MiB for each cell would refuse connectors that run today. Leaving cells to `Spill` would let the copies take nearly the whole heap.
+A reserve for connectors that hold little only moves the bug: the script's last hoarders hold nothing either, and enough of them would use it up.
 
 **Test.** `MemoryTest.cellsThatFillAShardLeaveEveryOtherHolderALittle`, and the script.
