@@ -55,6 +55,22 @@ quiet machine, and 3.3 and 3.4 s on one with a load of 150. Just before, it had 
 against dormant pipes. In that run two collections took 1.3 and 1.5 s, of which over 60% was the kernel backing fresh pages. Those without fresh pages took 0.33 and 0.37 s.
 A limit of 250 ms would need another collector as well.
 
+## Fewer builds
+
+A profile showed the part being built ten times or more in one deploy: for the install, for each catalog leader's trial start, for each follower's rehearsal, and at each takeover.
+These runs had three servers on three cores, on a machine with a load of about 45. The script allows 2 s.
+
+| Change | Longest wait, s | Longest collection, s |
+|---|---|---|
+| None | 1.8, 2.8 | 1.6 in the second |
+| Parts of over 128 MiB sleep in rehearsals | 1.1, 2.3 | 0.8, 1.4 |
+| That, and no trial start | 5.9, 5.3 | 1.8, 1.8 |
+| Sleep in rehearsals, and a young generation of 128 MB | 2.0, 1.7 | 0.24, 0.20 |
+
+None was kept. Even without the extra builds, about 450 MB survive one collection, which takes far longer than the 0.4 s that cost a server its leads. Only the small generation
+prevented that, but 256 MB already [raises a loaded cluster's p99 many times over](../cheap-gains.md), and G1 cannot be given another size while it runs.
+So both are needed: a part of a third the size or shorter pauses, and an install that takes several turns.
+
 ## An undeploy that took 107 s to be refused
 
 A fixer saw this once, with a connector that slept in 176 MB heaps. Every undeploy unpacked the connector's whole definition, though it needs that only to tell items from tokens, and a deploy
