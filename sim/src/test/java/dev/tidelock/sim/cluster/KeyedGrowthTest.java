@@ -93,8 +93,8 @@ class KeyedGrowthTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, ''", "12, ''", "12, in=0 work=0 out=0 failed=0 r=0 result=1"})
-    void resultsThatPassWaitingErrorsKeepNoRoom(int errors, String placement) {
+    @CsvSource({"1, 10, ''", "12, 10, ''", "18, 1, ''", "18, 1, in=0 r=0 result=1"})
+    void resultsThatPassWaitingErrorsKeepNoRoom(int errors, int gapTicks, String placement) {
         SteppedDisk disk = diskOf(new Lockstep(
                 "(in, work, result, out, failed) { filter<\"true\">(result, r) jobs<\"\", \"1h\", 3, 1000>(in, work, r, out, failed) }",
                 placement));
@@ -110,10 +110,11 @@ class KeyedGrowthTest {
             results.getLast()
                     .put(Value.json("{\"ticket\":%s,%s}"
                             .formatted(Values.tree(work.taken.get(job)).path("ticket"), fields)));
-            disk.run(10, () -> outs.getLast().keepOpen(1));
+            disk.run(gapTicks, () -> outs.getLast().keepOpen(1));
         };
         int postponed = 60;
         IntStream.range(0, postponed).forEach(job -> answer.accept(job, "\"retryMs\":3600000,\"error\":" + LARGE));
+        disk.run(500);
         disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
 
         for (int job = postponed; job < COUNT; job++) {
@@ -126,6 +127,7 @@ class KeyedGrowthTest {
                 disk.run(200, () -> outs.getLast().keepOpen(1));
                 disk.cluster.elect(0);
                 disk.cluster.host(0).engine.admin().limitBacklogs(4 << 20, Map.of());
+                disk.attach();
                 results.add(new Service(disk.cluster, "result", "after" + job, false));
                 outs.add(new Service(disk.cluster, "out", "after" + job, false));
             }
