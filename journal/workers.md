@@ -50,8 +50,11 @@ That never acts before a ping is 150 ms overdue, and needs pings and a ticket th
 Saved takes are left alone, since their client may only read a copy of `work` behind a `lossy`. Withdrawing them and awaiting their repeat was built first. It broke the promise of how
 a saved request ends, and `SavedRequestOracle` failed (`polled 417`).
 
-Left: that one-at-a-time client costs a second try. A port on another shard hears of no expiry, which would need a new message, so it has only `WorkerWatch`.
-So has one behind a buffer, or after a failover.
+A port on another shard [is told which steps' leases ended](bugs/far-silent-worker-uses-up-tries.md). One behind a buffer, or after a failover, has only `WorkerWatch`.
+
+The rule was also tried with no exceptions. `silent_http_worker_uses_up_tries --way later` and `--way saved` then pass. But a live HTTP client that waits for its job's retry gets 503
+(`expiry_withdraws_live_saved_take`), and a `lossy` loses a live reader's copy (`SilentWorkerTest`). It was undone.
+Counting no try there was not built: a saved take must get the job while its client is away, and a lease without a result must end an attempt. Those two promises leave no other outcome.
 
 ## Numbers
 

@@ -35,6 +35,9 @@ public final class ClientLane extends Lane {
     final KeptOutcomes kept;
     public final Chore sweep;
 
+    @Nullable
+    LatestSteps latestSteps;
+
     private @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 

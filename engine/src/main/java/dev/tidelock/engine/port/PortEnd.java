@@ -16,6 +16,7 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Counter;
+import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
@@ -227,6 +228,12 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
             Taker taker = new JobHolder(this, lane.id, lane.waiting.count() > 0);
             onTake.forEach(watcher -> watcher.accept(taker, use.stepId()));
         }
+        if (Journal.isNegotiated(use.stepId()) && kind() == End.Kind.TAKE && effect.value() != null) {
+            if (lane.latestSteps == null) {
+                lane.latestSteps = new LatestSteps();
+            }
+            lane.latestSteps.add(use.stepId(), lane.waiting.count());
+        }
         super.applied(use, effect, durable);
     }
 
@@ -239,6 +246,15 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     @Override
     public void watchTakes(ObjLongConsumer<Taker> watcher) {
         onTake.add(watcher);
+    }
+
+    @Override
+    public void askAgain(Set<Long> stepIds) {
+        for (ClientLane lane : lanes()) {
+            if (lane.latestSteps != null && lane.waiting.count() > 0) {
+                lane.latestSteps.noteExpiry(lane, stepIds);
+            }
+        }
     }
 
     @Override

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import java.io.IOException;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker that has takes waiting lets a lease end. */
 class SilentWorkerTest {
     private static final String DIRECT = "sync(w, work)";
+    private static final String FAR = "sync(w, m) sync(m, work)";
 
     @ParameterizedTest
     @ValueSource(strings = {DIRECT, "transformer<\"[value]\">(w, work)"})
@@ -27,6 +30,37 @@ class SilentWorkerTest {
         worker.session.take(2, Session.NO_TIMEOUT);
         assertThat(worker.hears()).containsExactly("2 completed");
         assertThat(worker.taken.getLast().bytes().toStringUtf8()).contains("\"attempt\":2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"m=0 work=1, 3", "m=1 work=2, 3", "m=0 work=1, 100"})
+    void alsoAtAPortOnAnotherShard(String placement, int takes) {
+        Lockstep cluster = jobs(FAR, placement);
+        Service worker = cluster.open("work");
+        worker.takeAll(takes);
+        cluster.run(50);
+        cluster.open("in").putAll(Collections.nCopies(takes / 2, item(1)));
+        cluster.run(200);
+        worker.session.done(takes / 2);
+        cluster.run(5000);
+        assertThat(worker.taken).hasSize(takes / 2);
+        assertThat(worker.hears()).endsWith(takes + " unknown");
+    }
+
+    @Test
+    void butThereNeitherAnotherWorkerIsAskedNorOneThatTakesOneAtATime() {
+        Lockstep cluster = jobs(FAR, "m=0 work=1");
+        Service worker = cluster.open("work");
+        worker.take();
+        cluster.open("in").put(item(1));
+        cluster.run(200);
+        Service other = cluster.open("work", "other");
+        other.takeAll(2);
+        cluster.run(50);
+        worker.take();
+        cluster.run(1300);
+        assertThat(other.hears()).containsExactly("1 completed");
+        assertThat(worker.hears()).containsExactly("1 completed");
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
@@ -126,8 +160,13 @@ class SilentWorkerTest {
     }
 
     private static Lockstep jobs(String way) {
+        return jobs(way, "work=0");
+    }
+
+    private static Lockstep jobs(String way, String placement) {
         return new Lockstep(
-                "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 10>(in, w, result, out, failed) " + way + " }",
-                "in=0 work=0 result=0 out=0 failed=0");
+                "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) " + way
+                        + " }",
+                "in=0 w=0 result=0 out=0 failed=0 " + placement);
     }
 }
