@@ -35,7 +35,7 @@ Only the chosen design was built. A direct stream pays one more look at who lead
 | The same, asking it again though it has failed | Silent | Killed | 19 ms | 1.2 s |
 | A forwarded port | Silent | Paused | 10 ms | 1.0 s |
 
-The 12.3 s are a known issue, probably since a connection that has sent a large request keeps its 10 s of patience.
+The 12.3 s were [a bug](bugs/dead-way-delays-put.md).
 An item of 2 MB crossed 80 KB/s and a relay once, each way and in each language.
 
 The most that a relay can carry has not been measured.
@@ -46,4 +46,4 @@ One address is enough, such as a load balancer's or a forwarded port. When a por
 *relay* the stream. All promises hold, and the leader checks the token. With TLS, the servers' certificates must name the host that you dial.
 
 A relay adds a round trip between the two servers. The client goes on dialling the leader, at gaps that grow from 1 s to 30 s, and moves there once it gets through. If the way to a leader fails in mid-session
-and other clients still reach it, the relay begins after about 1.5 s. A load balancer is dialled again after 1 s of silence, at most every 30 s. Both take 10 s where a large value may be on its way, which in Python is so for every reader.
+and other clients still reach it, the relay begins after about 1.5 s. A load balancer is [dialled again](slow-transfers.md#asking-the-leader) after 1 s of silence.

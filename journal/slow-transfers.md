@@ -34,10 +34,6 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 
 **Costs.**
 
-- If the way to one of a server's two addresses dies, a connection that has sent large values, or a Python reader's, needs the full 10 s to move to the other.
-  Moving after 1 or 2 s was tried and undone: a slow item was then fetched twice (`test_a_slow_item_is_fetched_once`).
-  Moving only writers after 1 s was tried too, in Python: `dead_way_delays_put` fell from 10.4 to 1.4 s, but at 20 KB a second a put began again after a third of its bytes.
-  The server could say whether it still hears the old connection. That was not built: it needs a field and a registry for that one case.
 - A proxy that speaks HTTP/2 can keep a connection alive while one stream's way on is dead: by other streams' traffic, or by answering Python's keepalive. If that server still leads, the proxy's own timeout ends the wait.
 - Requests that have partly arrived still count against the server's network buffers. Past that limit, those go that have moved least lately.
 
@@ -45,6 +41,16 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 `Trouble` now ranks the two above all else. A call without a timeout must not fail, since its outcome would be unknown, so they are warnings too.
 
 **Tests.** `clients/conformance/test_networks.py`, `AnswerBudgetTest`, and the scripts `large_put_never_crosses_slow_link`, `proxy_resets_go_unsaid` and `one_address_serves_all`.
+
+## Asking the leader
+
+A quiet client pings each second, and a slow put is bytes too. So the leader can tell a dead way from a slow one, though the client cannot.
+After 1 s of silence the client keeps its stream and opens another: at another address, through a relay, or on a new connection to its load balancer. The answer says whether the leader has heard
+nothing by that client's other ways for 1.25 s (`Hearing`). The client moves if so, or if another server leads. Otherwise it asks again every 0.5 s.
+
+A leader does not see a slow put that is still on its way to a relay. So a client that sends large values moves like this only once between two answers.
+
+Moving after 1 or 2 s without asking was tried and undone: a slow item was then fetched twice (`test_a_slow_item_is_fetched_once`), and at 20 KB a second a put began again after a third of its bytes.
 
 ## Slow links and proxies
 

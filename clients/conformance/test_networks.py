@@ -94,6 +94,19 @@ class Networks(Case):
             self.cluster.connect(driver, cluster=relay.address).reader(sink).send("take")
         self.assert_each_crosses_once(relays)
 
+    @for_each_client
+    def test_a_dead_way_is_soon_left_though_it_has_carried_large_values(self, driver: Driver) -> None:
+        relay = self.relay_to(self.cluster.ports[self.cluster.leader()])
+        source, sink = self.cluster.new_queue()
+        connection = self.cluster.connect(driver, cluster=relay.address)
+        writer, reader = connection.writer(source), connection.reader(sink)
+        value = as_json("x" * 20_000)
+        writer.call("put", value=value)
+        reader.call("take")
+        relay.swallow()
+        self.assertEqual(writer.call("put", value=value, timeoutMs=5000)["outcome"], "completed")
+        self.assertEqual(reader.call("take", timeoutMs=5000)["outcome"], "completed")
+
     def test_a_socket_that_carries_nothing_is_replaced_after_ten_seconds(self) -> None:
         relay = self.relay_to(self.start_stand_in(_echo))
         for do in "put", "take":

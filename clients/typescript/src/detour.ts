@@ -4,10 +4,7 @@ import type { Opened } from "./wire.js";
 const ANY_LEADER = "*";
 /** The first dials of the leader are this close, so that one which this client could reach never seems hidden. */
 const RETRY_MS = 1_000;
-/**
- * The least between two early redials, or a way that is merely slow would carry nothing.
- * Also the most between two dials of the leader.
- */
+/** The most between two dials of the leader. */
 const REDIAL_MS = 30_000;
 
 /**
@@ -29,7 +26,6 @@ export class Detour {
   #indirect = false;
   #openedAtMs = 0;
   #returnAtMs = 0;
-  #redialAtMs = 0;
 
   constructor(servers: Servers) {
     this.#servers = servers;
@@ -45,15 +41,9 @@ export class Detour {
     return this.#indirect || this.#unreachable !== "";
   }
 
-  /**
-   * Whether to give up a silent connection early. If no copy is in reach but by the gateway, only a new connection
-   * there can lead to another server.
-   */
-  tryRedial(copies: readonly string[]): boolean {
-    const hasOthers = copies.some((copy) => copy !== this.#gateway && this.#servers.isConnected(copy));
-    if (!this.#indirect || hasOthers || performance.now() < this.#redialAtMs) return false;
-    this.#redialAtMs = performance.now() + REDIAL_MS;
-    return true;
+  /** Whether no copy is in reach but by the gateway, so that only a new connection there can lead to another server. */
+  isOnlyWay(copies: readonly string[]): boolean {
+    return this.#indirect && !copies.some((copy) => copy !== this.#gateway && this.#servers.isConnected(copy));
   }
 
   /** One that has failed is still asked, beside another, since a load balancer outlives the server behind it. */

@@ -22,6 +22,8 @@ const GREETING_TICKS = 1_000 / TICK_MS;
 const QUEUED_OPENING_TICKS = 2_000 / TICK_MS;
 /** How long the first part of a slow response may take. */
 const FIRST_BYTES_TICKS = 1_000 / TICK_MS;
+/** How often a leader that still hears a silent stream is asked again. */
+const ASK_AGAIN_TICKS = 500 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
 const LONG_SEARCH_TICKS = 10_000 / TICK_MS;
 /** A link with this many outcomes in that time is busy. */
@@ -79,6 +81,7 @@ function endQuiet(stream: Stream, { pingAfterMs }: Response): void {
   stream.graceTicks = Math.max(0, stream.quietTicks >= PING_TICKS ? stream.advisedTicks : stream.graceTicks - 1);
   stream.graceLeft = stream.graceTicks;
   stream.quietTicks = 0;
+  stream.stillTicks = 0;
 }
 
 function countQuietTick(stream: Stream): void {
@@ -113,7 +116,7 @@ function serverOf(opened: Opened): string {
  * blames no server.
  *
  * A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
- * arrives on its connection.
+ * arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
  *
  * If the leader cannot be reached, another server relays the stream: see `Detour`.
  */
@@ -122,7 +125,7 @@ export class Link {
   readonly #listener: Listener;
   readonly #trouble: Trouble;
   readonly #detour: Detour;
-  readonly #streams = new Map<string, Stream>();
+  readonly #streams = new Set<Stream>();
   /** Servers that were asked in this round of the search. Redirects that run in a circle stop at them. */
   readonly #asked = new Set<string>();
   #open: Open;
@@ -133,6 +136,8 @@ export class Link {
   #standbyInTicks = STANDBY_TICKS;
   #outcomes = 0;
   #everOpened = false;
+  /** Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever. */
+  #leftDeadWay = false;
   #stopped = false;
   #searchTicks = 0;
   #rounds = 0;
@@ -157,7 +162,7 @@ export class Link {
   /** Ends all that was sent so far, even what is still on its way. */
   withdraw(): void {
     this.#open = { ...this.#open, withdraw: true };
-    for (const stream of this.#streams.values()) this.#drop(stream);
+    for (const stream of this.#streams) this.#drop(stream);
     this.#lostLeader = "";
     this.#asked.clear();
     this.askNext();
@@ -194,12 +199,14 @@ export class Link {
         return;
       }
       this.#lostLeader ||= stream.address;
+      if (stream.stillTicks % ASK_AGAIN_TICKS === 0) stream.aliases.clear();
+      if (this.#isStrandedAt(stream.address)) this.#servers.broken(stream.address, stream.channel);
     }
-    for (const other of this.#streams.values()) {
+    for (const other of this.#streams) {
       if (other !== stream) countQuietTick(other);
       const unanswered = this.#isUnanswered(other);
       if (unanswered) this.#missed(other.address);
-      const stranded = unanswered && other === stream && this.#detour.tryRedial(this.#copies);
+      const stranded = unanswered && other !== stream && this.#isStrandedAt(other.address);
       if (stranded || needsNewConnection(other, other === stream)) this.#broke(other, "no answer");
     }
     if (this.#searchTicks >= LONG_SEARCH_TICKS && this.#everOpened && !this.#current) this.#trouble.searchIsLong();
@@ -212,7 +219,7 @@ export class Link {
 
   stop(): void {
     this.#stopped = true;
-    for (const stream of this.#streams.values()) this.#drop(stream);
+    for (const stream of this.#streams) this.#drop(stream);
   }
 
   /** Asks the port's copies in turn. Every fourth round asks any server, in case all the copies have moved. */
@@ -243,9 +250,9 @@ export class Link {
   }
 
   #ask(address: string): boolean {
-    if (this.#stopped || this.#streams.has(address) || this.#asked.has(address) || !this.#servers.mayDial(address)) {
-      return false;
-    }
+    const known = this.#streamTo(address);
+    if (known && !(known === this.#current && this.#isStrandedAt(address))) return false;
+    if (this.#stopped || this.#asked.has(address) || !this.#servers.mayDial(address)) return false;
     if (this.#current?.aliases.has(address) && this.#mayBeInTransfer()) return false;
     this.#asked.add(address);
     try {
@@ -263,8 +270,21 @@ export class Link {
   }
 
   #isUnanswered(stream: Stream): boolean {
-    const excused = stream === this.#current ? this.#mayBeInTransfer() : stream.connected;
-    return stream.stillTicks >= GREETING_TICKS && !excused;
+    return stream.stillTicks >= GREETING_TICKS && (stream === this.#current || !stream.connected);
+  }
+
+  #isSilent(): boolean {
+    return this.#current !== undefined && this.#isUnanswered(this.#current);
+  }
+
+  /** Whether the stream's own address is to be asked too, on a new connection. */
+  #isStrandedAt(address: string): boolean {
+    return this.#current?.address === address && this.#isSilent() && this.#detour.isOnlyWay(this.#copies);
+  }
+
+  /** The latest one. */
+  #streamTo(address: string): Stream | undefined {
+    return [...this.#streams].findLast((stream) => stream.address === address);
   }
 
   /** If that is the leader, the server that named it is asked again at once, now to relay. */
@@ -281,7 +301,8 @@ export class Link {
   /** Moving to the same server under another address would only start a transfer again. */
   #staysOn(current: Stream, other: Opened): boolean {
     const endsRelay = this.#detour.relayedTo !== "" && !other.relayed && current.quietTicks < SUSPECT_TICKS;
-    return !endsRelay && this.#mayBeInTransfer() && current.server === serverOf(other);
+    const isDead = this.#isSilent() && other.othersSilent && !this.#leftDeadWay;
+    return !endsRelay && !isDead && this.#mayBeInTransfer() && current.server === serverOf(other);
   }
 
   #openStream(address: string): void {
@@ -303,7 +324,7 @@ export class Link {
       writes: 0,
       dropped: false,
     };
-    this.#streams.set(address, stream);
+    this.#streams.add(stream);
     stream.call.on("metadata", () => {
       stream.unproven = false;
       stream.connected = true;
@@ -314,7 +335,7 @@ export class Link {
     stream.call.on("end", () =>
       setImmediate(() => this.#onClose(stream, { code: status.OK, details: "the server ended the stream" })),
     );
-    const unreachableLeader = this.#mayBeInTransfer() ? "" : this.#detour.unreachableLeader(address);
+    const unreachableLeader = this.#current && !this.#isSilent() ? "" : this.#detour.unreachableLeader(address);
     stream.call.write({ open: { ...this.#open, lostLeader: this.#lostLeader, unreachableLeader } });
   }
 
@@ -368,12 +389,13 @@ export class Link {
     if (stream.dropped) return;
     const opened = stream === this.#current ? undefined : response.opened;
     if (opened && this.#current && this.#staysOn(this.#current, opened)) {
-      if (!opened.relayed) this.#current.aliases.add(stream.address);
+      if (!opened.relayed || this.#isSilent()) this.#current.aliases.add(stream.address);
       stream.quietTicks = 0;
       this.#drop(stream);
       return;
     }
-    const dialling = opened?.relayed ? this.#streams.get(opened.leader ?? "") : undefined;
+    if (opened && this.#current) this.#leftDeadWay = this.#isSilent() && !!this.#current.channel.sendsLarge;
+    const dialling = opened?.relayed ? this.#streamTo(opened.leader ?? "") : undefined;
     // Its connection then outlasts it, since that may only be slow to come about.
     if (dialling && !dialling.connected) dialling.quietTicks = 0;
     if (stream !== this.#current || stream.quietTicks >= SUSPECT_TICKS) {
@@ -396,6 +418,7 @@ export class Link {
       for (const run of response.completed) this.#outcomes += run.steps?.length ?? 0;
       const answers = response.completed.length + response.notCompleted.length > 0;
       if (answers) this.#trouble.operationAnswered();
+      this.#leftDeadWay &&= !answers;
       // Any other response may have come in the middle of a large put.
       if ((answers || !stream.channel.sendsLarge) && this.#detour.tryReturn()) this.#askAgain(this.#detour.relayedTo);
       this.#listener.onResponse(response);
@@ -424,7 +447,7 @@ export class Link {
   }
 
   #settleOn(stream: Stream): void {
-    for (const other of this.#streams.values()) {
+    for (const other of this.#streams) {
       if (other !== stream) this.#drop(other);
     }
     this.#current = stream;
@@ -451,7 +474,7 @@ export class Link {
     this.#noteCopies(leader, fallbacks);
     this.#trouble.redirected(stream.address, leader, fallbacks);
     if (this.#detour.redirected(stream.address, leader)) this.#missed(leader);
-    if (this.#streams.has(leader)) {
+    if (this.#streamTo(leader)) {
       // Asking the others again is then of use only if that one does not last.
       this.#lostLeader = leader;
     } else if (leader !== "") {
@@ -494,7 +517,7 @@ export class Link {
   #drop(stream: Stream): void {
     if (stream.dropped) return;
     stream.dropped = true;
-    this.#streams.delete(stream.address);
+    this.#streams.delete(stream);
     if (stream === this.#current) {
       this.#current = undefined;
       this.#lostLeader = stream.address;

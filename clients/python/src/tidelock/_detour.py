@@ -12,8 +12,7 @@ from tidelock._servers import Servers
 _ANY_LEADER = "*"
 # The first dials of the leader are this close, so that one which this client could reach never seems hidden.
 _RETRY_SECONDS = 1
-# The least between two early redials, or a way that is merely slow would carry nothing.
-# Also the most between two dials of the leader.
+# The most between two dials of the leader.
 _REDIAL_SECONDS = 30
 
 
@@ -29,7 +28,7 @@ class Detour:
         self._unreachable = ""
         # Whether the latest stream opened at another address than its leader's own.
         self._indirect = False
-        self._opened_at = self._return_at = self._redial_at = 0.0
+        self._opened_at = self._return_at = 0.0
 
     def unreachable_leader(self, address: str) -> str:
         """For an opening there. Behind a load balancer, a search that first tried the leader would take seconds."""
@@ -39,14 +38,9 @@ class Detour:
         """Whether a search should ask the gateway too, since the copies' own addresses may lead nowhere."""
         return self._indirect or bool(self._unreachable)
 
-    def try_redial(self, copies: list[str]) -> bool:
-        """Whether to give up a silent connection early. If no copy is in reach but by the gateway, only a new
-        connection there can lead to another server."""
-        has_others = any(copy != self._gateway and self._servers.is_connected(copy) for copy in copies)
-        if not self._indirect or has_others or time.monotonic() < self._redial_at:
-            return False
-        self._redial_at = time.monotonic() + _REDIAL_SECONDS
-        return True
+    def is_only_way(self, copies: list[str]) -> bool:
+        """Whether no copy is in reach but by the gateway, so that only a new connection there can lead to another."""
+        return self._indirect and not any(copy != self._gateway and self._servers.is_connected(copy) for copy in copies)
 
     def gateways(self) -> list[str]:
         """One that has failed is still asked, beside another, since a load balancer outlives the server behind it."""

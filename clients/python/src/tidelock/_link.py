@@ -5,7 +5,7 @@ which hold them through the election, and moves only when one of them opens as t
 to those copies ready. Time is counted in ticks of the loop, so a client that was itself held up blames no server.
 
 A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
-arrives on its connection.
+arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
 
 If the leader cannot be reached, another server relays the stream: see `Detour`.
 """
@@ -33,6 +33,8 @@ _ABANDON_TICKS = ticks(10)
 _GREETING_TICKS = ticks(1)
 # A server holds an opening for up to a second. After that its answer may be waiting behind items.
 _QUEUED_OPENING_TICKS = ticks(2)
+# How often a leader that still hears a silent stream is asked again.
+_ASK_AGAIN_TICKS = ticks(0.5)
 _EAGER_SEARCH_TICKS = ticks(2)
 _LONG_SEARCH_TICKS = ticks(10)
 # A link with this many outcomes in that time is busy.
@@ -67,7 +69,7 @@ def _needs_new_connection(stream: Stream, is_open: bool) -> bool:
 
 
 def _is_unanswered(stream: Stream, is_open: bool) -> bool:
-    return stream.still_ticks >= _GREETING_TICKS and not (stream.may_be_in_transfer() if is_open else stream.connected)
+    return stream.still_ticks >= _GREETING_TICKS and (is_open or not stream.connected)
 
 
 def _new_id() -> int:
@@ -84,7 +86,7 @@ class Link:
         if opening.resume:
             self._opening.generation = _new_id()
         self._listener = listener
-        self._streams: dict[str, Stream] = {}
+        self._streams: list[Stream] = []
         self._current: Stream | None = None
         self._feed: Feed | None = None
         # Servers that were asked in this round of the search. Redirects that run in a circle stop at them.
@@ -93,6 +95,8 @@ class Link:
         self._standby_in_ticks = _STANDBY_TICKS
         self._outcomes = 0
         self._ever_opened = False
+        # Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever.
+        self._left_dead_way = False
         self._stopped = False
         self._search_ticks = 0
         self._rounds = 0
@@ -144,12 +148,19 @@ class Link:
                 self._stand_by_if_busy(stream)
                 return
             self._opening.lost_leader = self._opening.lost_leader or stream.address
-        for other in list(self._streams.values()):
+            if stream.still_ticks % _ASK_AGAIN_TICKS == 0:
+                stream.aliases.clear()
+            if self._is_stranded_at(stream.address):
+                self._servers.broken(stream.channel)
+        self._search(stream)
+
+    def _search(self, stream: Stream | None) -> None:
+        for other in list(self._streams):
             if other is not stream:
                 other.stayed_quiet()
             if unanswered := _is_unanswered(other, other is stream):
                 self._missed(other.address)
-            stranded = unanswered and other is stream and self._detour.try_redial(self._copies)
+            stranded = unanswered and other is not stream and self._is_stranded_at(other.address)
             if stranded or _needs_new_connection(other, other is stream):
                 self._broke(other, "no answer")
         if self._search_ticks % ticks(0.075 if self._search_ticks < _EAGER_SEARCH_TICKS else 0.25) == 0:
@@ -222,17 +233,33 @@ class Link:
         else:
             self._rejected(stream, TidelockError(final, cause))
 
+    def _is_silent(self) -> bool:
+        return self._current is not None and _is_unanswered(self._current, True)
+
+    def _is_stranded_at(self, address: str) -> bool:
+        """Whether the stream's own address is to be asked too, on a new connection. Later, gRPC would have ended it."""
+        stream = self._current
+        is_own = stream is not None and stream.address == address and stream.still_ticks < _ABANDON_TICKS
+        return is_own and self._is_silent() and self._detour.is_only_way(self._copies)
+
+    def _stream_to(self, address: str) -> Stream | None:
+        """The latest one."""
+        return next((stream for stream in reversed(self._streams) if stream.address == address), None)
+
     def _accept(self, stream: Stream, opened: wire.Opened) -> bool:
         """Returns whether to move to a stream that has opened, and drops it otherwise."""
         current = self._current
-        ends_relay = self._detour.relayed_to and not opened.relayed
-        if current and current.is_better_than(opened) and not (ends_relay and current.quiet_ticks < _SUSPECT_TICKS):
-            if not opened.relayed:
+        ends_relay = current and current.quiet_ticks < _SUSPECT_TICKS and self._detour.relayed_to and not opened.relayed
+        is_dead = self._is_silent() and opened.others_silent and not self._left_dead_way
+        if current and current.is_better_than(opened) and not ends_relay and not is_dead:
+            if not opened.relayed or self._is_silent():
                 current.aliases.add(stream.address)
             stream.quiet_ticks = 0
             self._drop(stream)
             return False
-        dialling = self._streams.get(opened.leader)
+        if current:
+            self._left_dead_way = self._is_silent() and current.channel.sends_large
+        dialling = self._stream_to(opened.leader)
         if opened.relayed and dialling and not dialling.connected:
             # Its connection then outlasts it, since that may only be slow to come about.
             dialling.quiet_ticks = 0
@@ -265,6 +292,7 @@ class Link:
         self._outcomes += sum(len(run.steps) for run in response.completed)
         if answers := response.completed or response.not_completed:
             self._trouble.operation_answered()
+            self._left_dead_way = False
         # Any other response may have come in the middle of a large put.
         if (answers or not stream.channel.sends_large) and self._detour.try_return():
             self._ask_again(self._detour.relayed_to)
@@ -306,15 +334,18 @@ class Link:
         return any(self._ask(addresses[(start + i) % len(addresses)]) for i in range(len(addresses)))
 
     def _ask(self, address: str) -> bool:
-        if self._stopped or address in self._streams or address in self._asked or not self._servers.may_dial(address):
+        known = self._stream_to(address)
+        if known and not (known is self._current and self._is_stranded_at(address)):
+            return False
+        if self._stopped or address in self._asked or not self._servers.may_dial(address):
             return False
         if self._current is not None and address in self._current.aliases and self._current.may_be_in_transfer():
             return False
         self._asked.add(address)
-        in_transfer = self._current is not None and self._current.may_be_in_transfer()
-        self._opening.unreachable_leader = "" if in_transfer else self._detour.unreachable_leader(address)
+        may_be_busy = self._current is not None and not self._is_silent()
+        self._opening.unreachable_leader = "" if may_be_busy else self._detour.unreachable_leader(address)
         try:
-            self._streams[address] = Stream(self, self._servers, address, self._opening)
+            self._streams.append(Stream(self, self._servers, address, self._opening))
         except TidelockError as no_token:
             self._end_unless_passing(address, no_token)
         return True
@@ -347,7 +378,7 @@ class Link:
         self._trouble.redirected(stream.address, redirect)
         if self._detour.redirected(stream.address, redirect.leader):
             self._missed(redirect.leader)
-        if redirect.leader in self._streams:
+        if self._stream_to(redirect.leader):
             # Asking the others again is then of use only if that one does not last.
             self._opening.lost_leader = redirect.leader
         elif redirect.leader:
@@ -385,14 +416,14 @@ class Link:
             self._missed(stream.address)
 
     def _drop_all_but(self, kept: Stream | None) -> None:
-        for stream in list(self._streams.values()):
+        for stream in list(self._streams):
             if stream is not kept:
                 self._drop(stream)
 
     def _drop(self, stream: Stream) -> None:
         if not stream.dropped:
             stream.cancel()
-            del self._streams[stream.address]
+            self._streams.remove(stream)
             if stream.quiet_ticks >= _SUSPECT_TICKS:
                 # After a partition, TCP would stay in its back-off for many seconds more.
                 self._servers.broken(stream.channel)

@@ -65,7 +65,7 @@ class Stream:
         if response.ping_after_ms:
             self._advised_ticks = ticks(response.ping_after_ms / 1000) - PING_TICKS
         self._grace_ticks = max(0, self._advised_ticks if self.quiet_ticks >= PING_TICKS else self._grace_ticks - 1)
-        self.quiet_ticks, self.grace_left = 0, self._grace_ticks
+        self.quiet_ticks, self.still_ticks, self.grace_left = 0, 0, self._grace_ticks
 
     def stayed_quiet(self) -> None:
         moved, self._responses = self._responses != self.channel.responses, self.channel.responses

@@ -18,7 +18,7 @@ final class Detour {
     /** The first dials of the leader are this close, so that one which this client could reach never seems hidden from clients. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The least between two early redials, or a way that is merely slow would carry nothing. Also the most between two dials of the leader. */
+    /** The most between two dials of the leader. */
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Servers servers;
@@ -37,7 +37,6 @@ final class Detour {
     private String relayedTo = "";
     private long openedNanos;
     private long returnAtNanos;
-    private long redialAtNanos = System.nanoTime();
 
     Detour(Servers servers) {
         this.servers = servers;
@@ -58,19 +57,9 @@ final class Detour {
         return indirect || !unreachable.isEmpty();
     }
 
-    /**
-     * Whether to give up a silent connection early. If no copy is in reach but by the gateway, only a new connection
-     * there can lead to another server.
-     */
-    boolean tryRedial(List<String> copies) {
-        long now = System.nanoTime();
-        if (!indirect
-                || now - redialAtNanos < 0
-                || copies.stream().anyMatch(copy -> !copy.equals(gateway) && servers.isConnected(copy))) {
-            return false;
-        }
-        redialAtNanos = now + REDIAL_NANOS;
-        return true;
+    /** Whether no copy is in reach but by the gateway, so that only a new connection there can lead to another server. */
+    boolean isOnlyWay(List<String> copies) {
+        return indirect && copies.stream().noneMatch(copy -> !copy.equals(gateway) && servers.isConnected(copy));
     }
 
     /** One that has failed is still asked, beside another, since a load balancer outlives the server behind it. */

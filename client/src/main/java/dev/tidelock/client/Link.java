@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * server costs a few small messages, and nothing is repeated. A busy link keeps connections to those copies ready.
  *
  * <p>A ping or its answer may wait behind a large value, of any stream. So a stream is given up only when nothing at all
- * arrives on its connection.
+ * arrives on its connection. Its leader can say sooner, on another stream, that it hears nothing either.
  *
  * <p>If the leader cannot be reached, another server relays the stream: see {@link Detour}.
  */
@@ -82,6 +82,9 @@ final class Link {
     /** How long the first part of a slow response may take. */
     private static final int FIRST_BYTES_TICKS = Loop.ticks(1_000);
 
+    /** How often a leader that still hears a silent stream is asked again. */
+    private static final int ASK_AGAIN_TICKS = Loop.ticks(500);
+
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
     /** With this many outcomes in that time, it stands by at both other copies. */
     private static final int BUSY_OUTCOMES = 200;
@@ -114,6 +117,9 @@ final class Link {
     private boolean everOpened;
     /** Whether the last server that advised on pings wanted them rarer. */
     private boolean crowded;
+
+    /** Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever. */
+    private boolean leftDeadWay;
 
     private boolean stopped;
     private int searchTicks;
@@ -211,6 +217,12 @@ final class Link {
         if (stream != null && lostLeader.isEmpty()) {
             lostLeader = stream.address;
         }
+        if (stream != null && stream.stillTicks % ASK_AGAIN_TICKS == 0) {
+            stream.aliases.clear();
+        }
+        if (stream != null && isStrandedAt(stream.address)) {
+            servers.broken(stream.address, stream.channel);
+        }
         for (Stream other : streams()) {
             if (other != stream) {
                 other.stayedQuiet();
@@ -218,7 +230,8 @@ final class Link {
             if (other.isUnanswered()) {
                 missed(other.address);
             }
-            if (other.needsNewConnection() || (other == stream && other.isUnanswered() && detour.tryRedial(copies))) {
+            if (other.needsNewConnection()
+                    || (other != stream && other.isUnanswered() && isStrandedAt(other.address))) {
                 other.broke("no answer");
             }
         }
@@ -232,6 +245,11 @@ final class Link {
         if (++searchTicks >= LONG_SEARCH_TICKS && everOpened && current == null) {
             trouble.searchIsLong();
         }
+    }
+
+    /** Whether the stream's own address is to be asked too, on a new connection. */
+    private boolean isStrandedAt(String address) {
+        return current != null && current.address.equals(address) && current.isUnanswered() && detour.isOnlyWay(copies);
     }
 
     /** How many of the next ticks will only be counted. The listener may sleep through them, and then {@link #skipTick} each. */
@@ -386,7 +404,7 @@ final class Link {
         if (stopped
                 || attempts.containsKey(address)
                 || (current != null
-                        && (current.address.equals(address)
+                        && ((current.address.equals(address) && !isStrandedAt(address))
                                 || (current.aliases.contains(address) && current.mayBeInTransfer())))
                 || !servers.mayDial(address, System.nanoTime())
                 || !asked.add(address)) {
@@ -460,7 +478,7 @@ final class Link {
             call = channel.newCall(PortsGrpc.getSessionMethod(), traffic.callOptions());
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
-            String unreachable = current != null && current.mayBeInTransfer() ? "" : detour.unreachableLeader(address);
+            String unreachable = current != null && !current.isUnanswered() ? "" : detour.unreachableLeader(address);
             call.sendMessage(Request.newBuilder()
                     .setOpen(open.toBuilder().setLostLeader(lostLeader).setUnreachableLeader(unreachable))
                     .build());
@@ -479,7 +497,7 @@ final class Link {
         }
 
         boolean isUnanswered() {
-            return stillTicks >= DIAL_TICKS && (current == this ? !mayBeInTransfer() : !accepted);
+            return stillTicks >= DIAL_TICKS && (current == this || !accepted);
         }
 
         boolean needsNewConnection() {
@@ -495,7 +513,8 @@ final class Link {
         /** Moving to the same server under another address would only start the transfer again. */
         boolean isBetterThan(Opened other) {
             boolean endsRelay = !detour.relayedTo().isEmpty() && !other.getRelayed() && quietTicks < SUSPECT_TICKS;
-            return !endsRelay && mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
+            boolean isDead = isUnanswered() && other.getOthersSilent() && !leftDeadWay;
+            return !endsRelay && !isDead && mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
         }
 
         @Override
@@ -515,7 +534,7 @@ final class Link {
             }
             if (response.hasOpened() && current != this) {
                 if (current != null && current.isBetterThan(response.getOpened())) {
-                    if (!response.getOpened().getRelayed()) {
+                    if (!response.getOpened().getRelayed() || current.isUnanswered()) {
                         current.aliases.add(address);
                     }
                     cancel();
@@ -533,6 +552,7 @@ final class Link {
             }
             grace.heard(quietTicks >= PING_TICKS);
             quietTicks = 0;
+            stillTicks = 0;
             if (current == this) {
                 for (Completed run : response.getCompletedList()) {
                     outcomes += run.getStepsCount();
@@ -540,6 +560,7 @@ final class Link {
                 boolean answers = response.getCompletedCount() + response.getNotCompletedCount() > 0;
                 if (answers) {
                     trouble.operationAnswered();
+                    leftDeadWay = false;
                 }
                 // Any other response may have come in the middle of a large put.
                 if ((answers || !traffic.sendsLarge()) && detour.tryReturn()) {
@@ -624,6 +645,7 @@ final class Link {
         private void takeOver(Opened opened) {
             attempts.remove(address);
             if (current != null) {
+                leftDeadWay = current.isUnanswered() && current.traffic.sendsLarge();
                 current.drop();
             }
             current = this;

@@ -107,7 +107,11 @@ final class CallBuffers extends ChannelInboundHandlerAdapter {
                 watch.seat()::isWindowShut,
                 () -> shed(watch));
         return new StreamTransport(
-                new Unsent(plan.answers, () -> shed(watch)), room, watch::onSlowUpload, watch::ending);
+                new Unsent(plan.answers, () -> shed(watch)),
+                room,
+                watch::onSlowUpload,
+                watch::ending,
+                watch.seat()::heardAtNanos);
     }
 
     private @Nullable Client clientOf(ServerCall<?, ?> call) {

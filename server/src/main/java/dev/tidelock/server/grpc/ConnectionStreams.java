@@ -70,6 +70,10 @@ final class ConnectionStreams extends ChannelDuplexHandler {
                     || handler.encoder().flowController().windowSize(state) <= 0;
         }
 
+        long heardAtNanos() {
+            return heardAtNanos;
+        }
+
         void leave() {
             seated.remove(stream);
             count();
@@ -87,6 +91,7 @@ final class ConnectionStreams extends ChannelDuplexHandler {
     /** Null until the protocol has been negotiated. */
     private @Nullable Http2ConnectionHandler http2;
 
+    private volatile long heardAtNanos;
     private int strays;
     private boolean reviewDue;
     private boolean paused;
@@ -104,6 +109,7 @@ final class ConnectionStreams extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+        heardAtNanos = System.nanoTime();
         context.fireChannelRead(bytes);
         review();
     }

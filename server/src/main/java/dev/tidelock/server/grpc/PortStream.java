@@ -230,6 +230,7 @@ final class PortStream extends ServerCall.Listener<Request> {
                     .build());
         } else {
             atEnd.add(roundTrips.join(call, admitted.connector(), route.shard()));
+            atEnd.add(ports.hearing().add(admitted, streamTransport.heardAtNanos()));
             session.beginStream(Objects.requireNonNull(accessGrant).bearer());
             backpressure.watch(session);
             if (reconnects && route.operation() == Operation.TAKE) {

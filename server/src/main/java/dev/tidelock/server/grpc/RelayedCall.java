@@ -27,6 +27,7 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
     private final SharedPool.Claim seat;
 
     private Listener<Request> listener = new Listener<>() {};
+    private volatile long heardAtNanos;
     private int requestsWanted;
     private boolean reviewDue;
     private boolean awaitsRoom;
@@ -55,7 +56,8 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
                 _ -> {},
                 () -> tunnel.ending() == Tunnel.Ending.BY_CLIENT
                         ? CallWatch.Ending.DISCONNECTED
-                        : CallWatch.Ending.OTHERWISE);
+                        : CallWatch.Ending.OTHERWISE,
+                () -> heardAtNanos);
     }
 
     void start(Listener<Request> stream) {
@@ -80,6 +82,7 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
     }
 
     private void deliver(ByteString message) {
+        heardAtNanos = System.nanoTime();
         try {
             listener.onMessage(Request.parseFrom(message));
         } catch (InvalidProtocolBufferException | RuntimeException e) {

@@ -2,6 +2,7 @@ package dev.tidelock.server.grpc;
 
 import dev.tidelock.server.api.AnswerClaim;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -10,6 +11,11 @@ import java.util.function.Supplier;
  *
  * @param room for its large responses
  * @param onSlowUpload see {@link CallWatch#onSlowUpload}
+ * @param heardAtNanos when anything last came that way. Any thread may ask.
  */
 record StreamTransport(
-        Unsent unsent, AnswerClaim room, Consumer<Runnable> onSlowUpload, Supplier<CallWatch.Ending> ending) {}
+        Unsent unsent,
+        AnswerClaim room,
+        Consumer<Runnable> onSlowUpload,
+        Supplier<CallWatch.Ending> ending,
+        LongSupplier heardAtNanos) {}

@@ -33,6 +33,7 @@ public final class Ports {
 
     final ClosedPortNotices closedPortNotices = new ClosedPortNotices();
 
+    private final Hearing hearing = new Hearing();
     private final LoadingCache<String, AtomicLong> leasesMillis =
             CacheBuilder.newBuilder().maximumSize(MOST_LEASES).build(CacheLoader.from(() -> new AtomicLong()));
 
@@ -178,6 +179,10 @@ public final class Ports {
     /** Where the streams of a port note the lease of the jobs that it gives. */
     public AtomicLong leaseMillis(PortClient client) {
         return leasesMillis.getUnchecked(client.address());
+    }
+
+    public Hearing hearing() {
+        return hearing;
     }
 
     /** Where a client should go instead. */
