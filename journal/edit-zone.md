@@ -26,6 +26,8 @@ A reader's expression that can fail stops the item for all readers, so it counts
 A pair is one item, so an edit that copies reach only as a pair is not behind either. Ports may come and go at a running total.
 Credits that no reader or expression sees have no past once all are back: their buffer is then as the new connector would start it.
 
+An item's partner is part of its fate. So its holder may not come to lie between a fork and its join. One edit may feed two inputs of a join only if copies of one item meet there. A shorter wait is behind if a join after it gets a shorter time too.
+
 An edit behind can also let later items pass held ones. So it is refused if it lies on the way to one of their readers, and their writers have a way round the holder to that reader. Lanes that a ring of tokens keeps in turn are excepted.
 
 A dead letter counts as content of the holder that it left. A change does not read the letters, so it is not refused for them. It records each holder's position in a `Lineage.Rename`, and a retry goes through these as an item would have.

@@ -44,7 +44,7 @@ The client goes on pinging each second meanwhile, which satisfies the server's k
 
 ## Asking the leader
 
-A quiet client pings each second, and a slow put is bytes too. So the leader can tell a dead way from a slow one, though the client cannot.
+A silent client pings twice a second, and a slow put is bytes too. So the leader can tell a dead way from a slow one, though the client cannot.
 After 1 s of silence the client keeps its stream and opens another: at another address, through a relay, or on a new connection to its load balancer. The answer says whether the leader has heard
 nothing by that client's other ways for 1.25 s (`Hearing`). The client moves if so, or if another server leads. Otherwise it asks again every 0.5 s.
 

@@ -22,7 +22,7 @@ const GREETING_TICKS = 1_000 / TICK_MS;
 const QUEUED_OPENING_TICKS = 2_000 / TICK_MS;
 /** How long the first part of a slow response may take. */
 const FIRST_BYTES_TICKS = 1_000 / TICK_MS;
-/** How often a leader that still hears a silent stream is asked again. */
+/** How often a silent stream is pinged, and its leader asked whether it still hears that. */
 const ASK_AGAIN_TICKS = 500 / TICK_MS;
 const EAGER_SEARCH_TICKS = 2_000 / TICK_MS;
 const LONG_SEARCH_TICKS = 10_000 / TICK_MS;
@@ -199,7 +199,10 @@ export class Link {
         return;
       }
       this.#lostLeader ||= stream.address;
-      if (stream.stillTicks % ASK_AGAIN_TICKS === 0) stream.aliases.clear();
+      if (stream.stillTicks % ASK_AGAIN_TICKS === 0) {
+        this.send({ ping: true });
+        stream.aliases.clear();
+      }
       if (this.#isStrandedAt(stream.address)) this.#servers.broken(stream.address, stream.channel);
     }
     for (const other of this.#streams) {

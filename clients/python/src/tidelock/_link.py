@@ -33,7 +33,7 @@ _ABANDON_TICKS = ticks(10)
 _GREETING_TICKS = ticks(1)
 # A server holds an opening for up to a second. After that its answer may be waiting behind items.
 _QUEUED_OPENING_TICKS = ticks(2)
-# How often a leader that still hears a silent stream is asked again.
+# How often a silent stream is pinged, and its leader asked whether it still hears that.
 _ASK_AGAIN_TICKS = ticks(0.5)
 _EAGER_SEARCH_TICKS = ticks(2)
 _LONG_SEARCH_TICKS = ticks(10)
@@ -149,6 +149,7 @@ class Link:
                 return
             self._opening.lost_leader = self._opening.lost_leader or stream.address
             if stream.still_ticks % _ASK_AGAIN_TICKS == 0:
+                stream.ping()
                 stream.aliases.clear()
             if self._is_stranded_at(stream.address):
                 self._servers.broken(stream.channel)

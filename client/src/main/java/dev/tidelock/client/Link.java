@@ -82,7 +82,7 @@ final class Link {
     /** How long the first part of a slow response may take. */
     private static final int FIRST_BYTES_TICKS = Loop.ticks(1_000);
 
-    /** How often a leader that still hears a silent stream is asked again. */
+    /** How often a silent stream is pinged, and its leader asked whether it still hears that. */
     private static final int ASK_AGAIN_TICKS = Loop.ticks(500);
 
     private static final int STANDBY_TICKS = Loop.ticks(2_000);
@@ -218,6 +218,7 @@ final class Link {
             lostLeader = stream.address;
         }
         if (stream != null && stream.stillTicks % ASK_AGAIN_TICKS == 0) {
+            send(PING);
             stream.aliases.clear();
         }
         if (stream != null && isStrandedAt(stream.address)) {

@@ -141,6 +141,30 @@ class PartwayItemsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            1 | in->a | (in, p, out) { fifo1(in, a) fifo1(p, b) syncdrain(a, b) sync(b, out) } | (in, out) { fifo1(in, a) sync(in, p) fifo1(p, b) syncdrain(a, b) sync(b, out) }
+            1 | in->a | (in, p, out, late) { fifo1(in, a) fifo1(p, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"1">(in, p) fifo1(p, b) JOIN }
+            1 | in->a | (in, o) { fifo1(in, a) sync(a, o) } | (in, o, out, late) { fifo1(in, a) sync(a, o) transformer<"1">(in, p) fifo1(p, b) JOIN }
+            1 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) filter<"value">(y, a) filter<"!value">(y, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) filter<"value">(y, a) filter<"!value">(y, b) JOIN }
+            1 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) sync(y, a) fifofull<0>(y, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) sync(y, a) fifofull<0>(y, b) JOIN }
+            0 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) filter<"value">(y, a) fifo1(a, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) filter<"value">(y, a) fifo1(a, b) JOIN }
+            0 | in->b | (in, a, o) { fifo1(in, b) syncdrain(a, b) sync(a, o) } | (in, a, o, n) { fifo1(in, b) syncdrain(a, b) sync(a, o) fifo1(b, n) }
+            1 | in->b | (in, a, o, n) { fifo1(in, b) syncdrain(a, b) sync(a, o) sync(b, n) } | (in, a, o, m) { fifo1(in, b) syncdrain(a, b) sync(a, o) sync(b, m) }
+            1 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) join<"value", "2s", 9>(a, b, out, late) }
+            0 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) JOIN }
+            """)
+    void anItemMustFindThePartnerThatOneConnectorWouldGiveIt(int losses, String buffer, String before, String after) {
+        String join = "join<\"value\", \"1h\", 9>(a, b, out, late)";
+
+        Bequest change =
+                Bequest.of("main" + before.replace("JOIN", join), "main" + after.replace("JOIN", join), buffer);
+
+        assertThat(change.inheritance.losses())
+                .filteredOn(loss -> loss.contains(buffer))
+                .hasSize(losses);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             sync | 2 | 0
             sync | 1 | 1
             filter<"value == 0"> | 2 | 1

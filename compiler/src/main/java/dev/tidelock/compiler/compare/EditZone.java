@@ -28,6 +28,8 @@ final class EditZone {
     private final Map<Integer, Long> oldStations;
     private final Map<Integer, Long> newStations;
     private final Set<Long> known;
+    private final Reunions oldReunions;
+    private final Reunions newReunions;
 
     /** The stations whose own rules or times are part of the edit. */
     private final Set<Integer> rewritten = new HashSet<>();
@@ -48,6 +50,8 @@ final class EditZone {
         oldStations = old.stations(Hashes.of("old"));
         newStations = next.stations(Hashes.of("new"));
         known = new HashSet<>(oldStations.values());
+        oldReunions = new Reunions(old);
+        newReunions = new Reunions(next);
         pairStations();
         findRetimed();
         findReadersOfEdit();
@@ -96,7 +100,12 @@ final class EditZone {
         return hasWayRound(heir, upstream::contains, meetsTokens);
     }
 
-    /** Likewise for the writers that the old connector lacks, which an earlier one may have had. */
+    /** Whether its items would have to meet copies of themselves that the old connector has not made. */
+    boolean lacksPartners(Profile profile, Profile heir) {
+        return newReunions.exceed(heir, oldReunions, profile);
+    }
+
+    /** As {@link #canBePassed}, for the writers that the old connector lacks, which an earlier one may have had. */
     boolean canBePassedByNewWriter(Profile heir) {
         return hasWayRound(heir, Predicate.not(known::contains), false);
     }
@@ -260,6 +269,13 @@ final class EditZone {
                 add(behind, kind, graph.beyond(buffers, Direction.DOWN));
             } else {
                 add(ahead, kind, graph.reach(buffers, Direction.UP));
+                // A join's shorter time may be over because of a wait that its items have had as it was.
+                BitSet beforeJoins =
+                        graph.beyond(buffers.stream().filter(old.pairers::get).toList(), Direction.UP);
+                List<Integer> overlong = buffers.stream()
+                        .filter(buffer -> buffers.size() > 1 && beforeJoins.get(buffer))
+                        .toList();
+                add(behind, kind, graph.reach(overlong, Direction.DOWN));
             }
         });
     }

@@ -70,6 +70,9 @@ final class Holders {
     /** The channels with an expression. */
     final BitSet fallible = new BitSet();
 
+    /** The vertices after which the n-th item may not be the n-th that came. */
+    final BitSet shifters = new BitSet();
+
     /** The channels with no input. */
     final BitSet spouts = new BitSet();
 
@@ -107,6 +110,10 @@ final class Holders {
         circuitLimit = graph.size();
         totals = findTotals();
         ways = new Ways(graph);
+        judges.forEach(shifters::set);
+        shifters.or(prefilled);
+        choosers.stream()
+                .forEach(chooser -> graph.edges(chooser, Direction.DOWN).forEach(output -> shifters.set(output.to())));
         beforeJudges = graph.reach(judges, Direction.UP);
         beforeExpressions = graph.reach(fallible.stream().boxed().toList(), Direction.UP);
         circuits = profile(early);
@@ -330,6 +337,7 @@ final class Holders {
         transformers.set(vertex, primitive instanceof Primitive.Transformer);
         combiners.set(vertex, primitive instanceof Primitive.SyncDrain);
         choosers.set(vertex, primitive instanceof Primitive.Router);
+        shifters.set(vertex, primitive instanceof Primitive.Lossy);
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));

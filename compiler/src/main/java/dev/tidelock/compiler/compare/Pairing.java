@@ -57,6 +57,12 @@ final class Pairing {
         pair(profile -> profile.mainName().isEmpty() || !profile.takes().hasCommon()
                 ? null
                 : List.of(profile.mainName(), profile.wayIn()));
+        if (views == Surroundings.VIEWS) {
+            // What only let others through has got its first reader.
+            pair(profile -> !profile.takes().hasCommon() && profile.gates().hasCommon()
+                    ? List.of(profile.sort(), profile.wayIn(), profile.gates().digest)
+                    : null);
+        }
         dropDoubtful();
         alone(next).forEach(profile -> {
             vacancies.add(Service.of(profile));
@@ -241,8 +247,11 @@ final class Pairing {
 
     /** A port may join those that it serves or leave them, but not take the place of another. */
     private static boolean changesHands(Profile before, Profile after) {
-        boolean otherReaders =
-                before.owners().exceeds(after.owners()) && after.owners().exceeds(before.owners());
+        boolean firstReader =
+                before.takes().isEmpty() && !after.takes().hasCommon() && before.gates().digest == after.gates().digest;
+        boolean otherReaders = !firstReader
+                && before.owners().exceeds(after.owners())
+                && after.owners().exceeds(before.owners());
         boolean otherGates = before.gates().hasStranger && after.gates().hasStranger;
         boolean otherWriters = before.puts().hasStranger && after.puts().hasStranger;
         boolean sameName = !before.mainName().isEmpty() && before.mainName().equals(after.mainName());

@@ -104,7 +104,7 @@ final class Spread {
         return graph.reach(met.stream().boxed().toList(), Direction.UP);
     }
 
-    /** An item has the edit ahead of it too if it will meet one that comes through another part of the edit. */
+    /** An item has the edit ahead of it too if it will meet one that comes through another part of the edit, or through it at another time. */
     private void findMeetings() {
         List<Integer> meetings = before.meetings().boxed().toList();
         SetMultimap<Integer, Integer> editedInputs = HashMultimap.create();
@@ -116,6 +116,7 @@ final class Spread {
             int count = editedInputs.get(vertex).size();
             return count > 1 ? Ways.SEVERAL : count == 1 || rewritten.contains(vertex) ? vertex : Ways.NONE;
         });
+        Predicate<List<Edge>> bringStrangers = strangers(origins);
         List<Integer> mixing = new ArrayList<>();
         List<Integer> waiting = new ArrayList<>();
         for (int meeting : meetings) {
@@ -123,7 +124,10 @@ final class Spread {
             Predicate<Edge> reached =
                     input -> origins[input.to()] != Ways.NONE || editedInputs.containsEntry(meeting, input.to());
             long count = inputs.stream().filter(reached).count();
-            if (count > 1 && origins[meeting] == Ways.SEVERAL) {
+            if (count > 1
+                    && (origins[meeting] == Ways.SEVERAL
+                            || bringStrangers.test(
+                                    inputs.stream().filter(reached).toList()))) {
                 mixing.add(meeting);
             }
             beforePartners.set(meeting, count > 0);
@@ -131,6 +135,19 @@ final class Spread {
         }
         ahead.or(graph.reach(mixing, Direction.UP));
         beforePartners.or(graph.reach(waiting, Direction.UP));
+    }
+
+    /** Whether inputs that one part of the edit feeds can bring different items together, and not only copies of one. */
+    private Predicate<List<Edge>> strangers(int[] origins) {
+        Holders holders = before.holders;
+        PortSet[] shifts = holders.ways.ports(
+                Direction.UP,
+                vertex -> holders.shifters.get(vertex) && origins[vertex] != Ways.NONE
+                        ? PortSet.of(Integer.toString(vertex), true)
+                        : PortSet.NONE);
+        return inputs -> inputs.stream()
+                .anyMatch(input ->
+                        shifts[input.to()].digest != shifts[inputs.getFirst().to()].digest);
     }
 
     /** Those of the edges for which another of them is chosen. */

@@ -168,6 +168,12 @@ public final class Succession {
                         : zone.canBePassed(profile, heir, takingTurns.contains(holder)));
     }
 
+    public boolean lacksPartners(Holder holder) {
+        Profile profile = Objects.requireNonNull(profiles.get(holder));
+        Profile heir = pairing.partner(profile);
+        return heir != null && zone.lacksPartners(profile, heir);
+    }
+
     /** Whether a holder with so many items is as its heir would start, for all that either connector can tell. */
     public boolean hasAllCredits(Match match, long count) {
         Profile profile = profiles.get(match.before());

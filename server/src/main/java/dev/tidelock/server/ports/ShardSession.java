@@ -74,8 +74,7 @@ public final class ShardSession {
                         .setCluster(ports.clusterId())
                         .setLeader(ports.self().address())
                         .addAllFallbacks(ports.fallbacks(shard))
-                        .setOthersSilent(!client.open().getLostLeader().isEmpty()
-                                && ports.hearing().isSilent(client))
+                        .setOthersSilent(ports.hearing().isSilent(client))
                         .build(),
                 Handshake.mask(client.open(), ports.clusterId()),
                 this::handOver,
