@@ -21,14 +21,23 @@ public final class JsonParsers {
     private volatile JsonFactory factory;
 
     public JsonParsers(int maxDepth) {
+        this(StreamReadConstraints.builder().maxNestingDepth(maxDepth));
+    }
+
+    /** For items that a connector may have made. It can give a key any text, and a number a few more digits than it came with. */
+    public static JsonParsers ofMadeItems(int maxDepth) {
+        return new JsonParsers(StreamReadConstraints.builder()
+                .maxNestingDepth(maxDepth)
+                .maxNameLength(Integer.MAX_VALUE)
+                .maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN));
+    }
+
+    private JsonParsers(StreamReadConstraints.Builder limits) {
         factory = JsonFactory.builder()
                 .disable(JsonFactory.Feature.CHARSET_DETECTION)
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                 .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-                .streamReadConstraints(StreamReadConstraints.builder()
-                        .maxNestingDepth(maxDepth)
-                        .maxStringLength(Integer.MAX_VALUE)
-                        .build())
+                .streamReadConstraints(limits.maxStringLength(Integer.MAX_VALUE).build())
                 .build();
     }
 

@@ -16,8 +16,8 @@ public final class LongNumbers {
     /** A double keeps any decimal of so many digits. */
     private static final int SAFE_DIGITS = 15;
 
-    /** Longer texts are no numbers of items, since their parser takes only 1,000 digits. */
-    private static final int MOST_CHARACTERS = 1004;
+    /** Longer texts are no numbers of items, which come with 1,000 digits at most, and may gain a few here. */
+    private static final int MOST_CHARACTERS = 1016;
 
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
 

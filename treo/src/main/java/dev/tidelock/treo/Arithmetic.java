@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.LongNumbers;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /** The operators of terms and predicates. */
@@ -29,7 +30,18 @@ final class Arithmetic {
                 place);
     }
 
-    static Datum decimal(double value, ParserRuleContext place) {
+    static Datum negate(Datum value, ParserRuleContext place) {
+        String digits = value instanceof Datum.Decimal(Double number) ? LongNumbers.keptText(number) : null;
+        return digits == null
+                ? apply(new Datum.Whole(0), "-", value, place)
+                : decimal(("-" + digits).replace("--", ""), place);
+    }
+
+    static Datum decimal(String text, ParserRuleContext place) {
+        return decimal(LongNumbers.of(text, Double.parseDouble(text)), place);
+    }
+
+    private static Datum decimal(Double value, ParserRuleContext place) {
         if (!Double.isFinite(value)) {
             throw new Fault(place, "this is not a finite number");
         }
@@ -49,8 +61,8 @@ final class Arithmetic {
 
     static boolean same(Datum left, Datum right) {
         return switch (left) {
-            case Datum.Whole(long a) when right instanceof Datum.Decimal(double b) -> (double) a == b;
-            case Datum.Decimal(double a) when right instanceof Datum.Whole(long b) -> a == (double) b;
+            case Datum.Whole(long a) when right instanceof Datum.Decimal(Double b) -> (double) a == b;
+            case Datum.Decimal(Double a) when right instanceof Datum.Whole(long b) -> a == (double) b;
             case Datum.Component a
             when right instanceof Datum.Component b -> a.syntax().equals(b.syntax());
             default -> left.equals(right);

@@ -1,6 +1,8 @@
 package dev.tidelock.treo;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tidelock.model.Json;
+import dev.tidelock.model.LongNumbers;
 import dev.tidelock.model.Value;
 import dev.tidelock.treo.syntax.TreoParser.InlineContext;
 import java.util.List;
@@ -10,7 +12,8 @@ import org.antlr.v4.runtime.ParserRuleContext;
 sealed interface Datum {
     record Whole(long value) implements Datum {}
 
-    record Decimal(double value) implements Datum {}
+    /** The box keeps the digits of a {@linkplain LongNumbers long number}. */
+    record Decimal(Double value) implements Datum {}
 
     record Text(String value) implements Datum {}
 
@@ -47,7 +50,7 @@ sealed interface Datum {
     default Value toItem(ParserRuleContext place) {
         Object plain = switch (this) {
             case Whole whole -> whole.value();
-            case Decimal decimal -> decimal.value();
+            case Decimal decimal -> new RawValue(LongNumbers.text(decimal.value()));
             case Text text -> text.value();
             case Truth truth -> truth.value();
             case Members _, Component _ ->

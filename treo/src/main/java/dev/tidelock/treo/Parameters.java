@@ -27,7 +27,7 @@ final class Parameters {
     static Datum check(ParameterContext parameter, Datum argument, ParserRuleContext use) {
         String type = declaredType(parameter);
         if (type.equals("double") && argument instanceof Datum.Whole(long whole)) {
-            return new Datum.Decimal((double) whole);
+            return Arithmetic.decimal(Long.toString(whole), use);
         }
         if (!type.isEmpty() && !argument.kind().endsWith(" " + type)) {
             throw new Fault(
@@ -44,7 +44,7 @@ final class Parameters {
         Double decimal = Doubles.tryParse(text);
         Datum value = switch (type) {
             case "int" -> whole == null ? null : new Datum.Whole(whole);
-            case "double" -> decimal == null ? null : Arithmetic.decimal(decimal, parameter);
+            case "double" -> decimal == null ? null : Arithmetic.decimal(text, parameter);
             case "bool" -> text.matches("true|false") ? new Datum.Truth(Boolean.parseBoolean(text)) : null;
             case "component" -> Terms.lookUp(text, parameter, scope);
             case "string" -> new Datum.Text(text);

@@ -34,8 +34,7 @@ final class Terms {
             case LiteralTermContext literal -> literal(literal.literal());
             case ReferenceContext reference -> read(reference.variable(), scope);
             case ParenthesisedContext inner -> evaluate(inner.term(), scope);
-            case NegativeContext negative ->
-                Arithmetic.apply(new Datum.Whole(0), "-", evaluate(negative.term(), scope), term);
+            case NegativeContext negative -> Arithmetic.negate(evaluate(negative.term(), scope), term);
             case OperationContext operation -> operate(operation, scope);
             case RangeContext range -> range(range, scope);
             case ListContext list -> new Datum.Members(splice(list.term(), scope));
@@ -125,7 +124,7 @@ final class Terms {
         }
         Budget.limit(text.length(), Budget.MAX_NAME_CHARACTERS, literal, "characters in a number");
         if (literal.DECIMAL() != null) {
-            return Arithmetic.decimal(Double.parseDouble(text), literal);
+            return Arithmetic.decimal(text, literal);
         }
         if (literal.INTEGER() == null) {
             return new Datum.Truth(Boolean.parseBoolean(text));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a join or jobs has given, taken apart for the {@link KeyedChecker}. Fields that the text lacks stay empty. */
 final class Envelope {
-    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH + 2);
+    private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(JsonParsers.MAX_DEPTH + 2);
 
     /** Where an item lies in the text, and two of its fields. */
     record Member(

@@ -48,7 +48,7 @@ public final class Items {
 
     private static final int CHARACTERS_PER_VALUE = 32;
     private static final int VALUES_PER_LONG_NUMBER = 8;
-    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+    private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(JsonParsers.MAX_DEPTH);
 
     /**
      * A parsed item.

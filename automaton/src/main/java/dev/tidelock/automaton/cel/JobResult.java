@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record JobResult(
         Ticket ticket, @Nullable Value value, @Nullable Value error, long retryMillis) {
-    private static final JsonParsers PARSERS = new JsonParsers(JsonParsers.MAX_DEPTH);
+    private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(JsonParsers.MAX_DEPTH);
 
     /** A job lies deeper than it was put. */
-    private static final JsonParsers JOB_PARSERS = new JsonParsers(Integer.MAX_VALUE);
+    private static final JsonParsers JOB_PARSERS = JsonParsers.ofMadeItems(Integer.MAX_VALUE);
 
     private static final List<Set<String>> FORMS = List.of(
             Set.of("ticket", "value"),

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * is taken from its present output, so that it is no evidence against that, unless the item is {@link Retyped}.
  */
 public final class Forecast {
-    private static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
+    private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(Integer.MAX_VALUE);
 
     /** Of the present output, all its copies together. */
     private static final int MOST_COPIED_BYTES = 1 << 20;

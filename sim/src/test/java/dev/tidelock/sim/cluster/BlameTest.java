@@ -298,6 +298,29 @@ class BlameTest {
     }
 
     @Test
+    void anotherTypeInAnotherFieldSaysNothingOfAResult() {
+        Booking booking = new Booking(keyedPools().toList().getLast().replace("value.job + value.job", "1"));
+        booking.free("{'ref': 1}", "{'ref': 'x'}");
+
+        booking.request("'x'", 40);
+
+        assertThat(booking.deadLetters.taken).isEmpty();
+    }
+
+    @Test
+    void theLongestKeyCanBeForecastAndRead() {
+        Booking booking = new Booking("sync(request, a) sync(free, x[1]) sync(free, x[2]) "
+                + "join<\"value\", \"1d\", 1>(x[1..2], b, late) syncdrain(late, late) "
+                + binop("a + (b.key == b.items[0] ? 1 : 0)"));
+        booking.free("1", "7".repeat(1000));
+
+        booking.request("'1'", 40);
+        booking.request("10", 2);
+
+        assertThat(booking.booked.taken).containsExactly(json("11"), json("11"));
+    }
+
+    @Test
     void whatWaitsAtAllInputsOfAJoinIsTriedTogether() {
         Booking booking = new Booking(keyedPools().findFirst().orElseThrow());
         booking.free("0.5", "2");

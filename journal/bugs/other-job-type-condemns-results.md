@@ -1,0 +1,11 @@
+# Bad puts cost good results, because of a field that nothing read
+
+**Found by** an independent model tester of connectors (`other_job_type_condemns_results`). [Another fix](bad-items-fill-keyed-buffer.md) had caused it.
+
+**Cause.** A waiting job had a text in a field where earlier ones had numbers. The forecast then made a text of every number in the result, which suited the bad puts.
+
+**Fix.** A result or partner is taken to differ only at the same place as the item.
+
+**Cost.** If the mended field has another name in the result, good puts are refused, as when only the worker is mended.
+
+**Test.** `BlameTest.anotherTypeInAnotherFieldSaysNothingOfAResult`.
