@@ -4,7 +4,7 @@
 
 **Cause.** A client cannot tell a dead way from a slow transfer. So a connection that had ever sent a large value, or any Python reader's, stayed for 10 s. Behind a load balancer it asked nobody meanwhile.
 
-**Tried and undone.** Moving after 1 or 2 s fetched slow items twice, and sent slow puts again. With one ping a second, a busy Python reader's gaps passed for silence, and it fetched part of an item twice in three runs of four.
+**Tried and undone.** Moving after 1 or 2 s fetched slow items twice, and sent slow puts again. In the first version of the fix, a relayed Python reader fetched part of an item twice. The wrong guess was that its pings came too seldom. The leader had counted only the requests that it read, and it reads none while a response waits.
 
 **Fix.** [The leader says whether it still hears the old way](../slow-transfers.md#asking-the-leader), in all three libraries. The two scripts' waits fell from 12.3 and 10.4 s to 1.6 and 1.4 s, in one run each.
 

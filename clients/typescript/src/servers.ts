@@ -141,10 +141,11 @@ export class Servers {
   /** The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on. */
   broken(address: string, channel: Channel): void {
     if (this.#channels.get(address) === channel) {
+      // A first failure may be that of an old socket alone, so only further ones to connect make it wait.
+      const waits = this.isTroubled(address) && !this.isConnected(address);
       this.#channels.delete(address);
       channel.close();
-      // A first failure may be that of an old socket alone, so only further ones make it wait.
-      this.#troubledAtMs.set(address, performance.now() - (this.isTroubled(address) ? 0 : REDIAL_MS));
+      this.#troubledAtMs.set(address, performance.now() - (waits ? 0 : REDIAL_MS));
     }
   }
 

@@ -111,9 +111,10 @@ class Servers:
         """The next stream dials afresh, and so escapes gRPC's back-off. The channel's other streams may run on."""
         address = channel.address
         if self._channels.get(address) is channel:
+            # A first failure may be that of an old socket alone, so only further ones to connect make it wait.
+            waits = self.is_troubled(address) and not self.is_connected(address)
             del self._channels[address]
-            # A first failure may be that of an old socket alone, so only further ones make it wait.
-            self._troubled_at[address] = time.monotonic() - (0 if self.is_troubled(address) else _REDIAL_SECONDS)
+            self._troubled_at[address] = time.monotonic() - (0 if waits else _REDIAL_SECONDS)
 
     def connect_ahead(self, address: str) -> None:
         """Shakes hands with a server that will soon be needed."""

@@ -134,11 +134,12 @@ final class Servers {
     /**
      * Gives up on a channel, whose other streams may run on. The next stream dials afresh, and so escapes gRPC's
      * reconnection back-off, which grows to two minutes. A first failure may be that of an old socket alone, so only
-     * further ones make it wait.
+     * further ones to connect make it wait.
      */
     void broken(String address, ManagedChannel channel) {
         if (channels.remove(address, channel)) {
-            troubledAtNanos.put(address, System.nanoTime() - (isTroubled(address) ? 0 : REDIAL_NANOS));
+            boolean waits = isTroubled(address) && channel.getState(false) != ConnectivityState.READY;
+            troubledAtNanos.put(address, System.nanoTime() - (waits ? 0 : REDIAL_NANOS));
         }
         channel.shutdown();
     }

@@ -62,7 +62,10 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
 
     void start(Listener<Request> stream) {
         listener = stream;
-        tunnel.onChange(this::review);
+        tunnel.onChange(() -> {
+            heardAtNanos = System.nanoTime();
+            review();
+        });
     }
 
     private void review() {
@@ -82,7 +85,6 @@ final class RelayedCall extends ServerCall<Request, PortResponse> {
     }
 
     private void deliver(ByteString message) {
-        heardAtNanos = System.nanoTime();
         try {
             listener.onMessage(Request.parseFrom(message));
         } catch (InvalidProtocolBufferException | RuntimeException e) {
