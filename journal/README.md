@@ -171,3 +171,4 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Where the documents narrow the promises](exceptions.md): what became of each exception.
 - [Why these limits are by design](limits-by-design.md): the reasons behind the manual's limits.
 - [Leads after 0.4.0](leads-after-0.4.0.md): suspicions that testers had no time to try.
+- [Differences in the manual](differences-in-the-manual.md): where 0.4.0 promised too little.

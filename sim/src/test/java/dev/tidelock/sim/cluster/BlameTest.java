@@ -519,6 +519,7 @@ class BlameTest {
             100.0 / (value - 1.0); 1.0; 2.0; 50.0
             math.sqrt(value); -1; 5; 2.0
             int(value); '-'; '1'; -1
+            {2: 20, 3: 30}[value]; 1; 2; 30
             """)
     void aFirstItemStaysIfTheNextMayMendIt(String reader, String first, String second, String result) {
         Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""A reader sets a total's first item aside only for "a wrong type or a missing field in it" (docs/semantics.md).
+
+A `readwrite` adds up 1 and 2. Its reader looks the total up in a table, which has no row for 1, and a take comes
+between the two puts. The next take must see the total 3, and there must be no dead letter. `--control` leaves the early
+take out.
+"""
+
+from harness.cluster import Cluster, Verdict, options, run
+
+BODY = """(in, out) { readwrite<"a + b">(m, in) transformer<"{2: 'pair', 3: 'trio'}[value]">(m, out) }"""
+
+
+def case() -> Verdict:
+    args = options(control=False)
+    with Cluster(1, heap="256m") as c:
+        c.deploy("c", BODY, parts="import reo.readwrite;")
+        c.put("c/in", "writer", 1, 1).check()
+        if not args.control:
+            c.take("c/out", "early", 1, timeoutMs=300)
+        c.put("c/in", "writer", 2, 2).check()
+        take = c.take("c/out", "reader", 1, timeoutMs=1000)
+        dead = c.drain("c/dead-letter")[0]
+    return take.value == "trio" and not dead, f"after 1 + 2 the take got {take}, and the dead letters are {dead}"
+
+
+run(case)
