@@ -32,8 +32,8 @@ public final class Prospects {
     public sealed interface Chance {
         record NoCandidate() implements Chance {}
 
-        /** Each of its candidates has a rival. */
-        record RuledOut() implements Chance {}
+        /** Each of its candidates has a rival. One in which an expression fails will go with its bad item. */
+        record RuledOut(boolean byBadItem) implements Chance {}
 
         record Found(Candidate step) implements Chance {}
 
@@ -52,6 +52,8 @@ public final class Prospects {
 
     /** Whether a search for the last question, or for a rival, ran past its limit. */
     private boolean gaveUp;
+
+    private boolean rivalFails;
 
     public Prospects(List<Fragment> fragments) {
         circuit = new Circuit(new Wiring(fragments, true));
@@ -104,7 +106,8 @@ public final class Prospects {
         if (hasRivals()) {
             found = find(end, Judge.Leniency.REASONS, _ -> true, Integer.MAX_VALUE);
         }
-        return found.<Chance>map(Chance.Found::new).orElse(gaveUp ? new Chance.Undecided() : new Chance.RuledOut());
+        return found.<Chance>map(Chance.Found::new)
+                .orElse(gaveUp ? new Chance.Undecided() : new Chance.RuledOut(rivalFails));
     }
 
     /** Whether one candidate may rule out another. */
@@ -153,6 +156,7 @@ public final class Prospects {
     private Optional<Candidate> find(
             int through, Judge.@Nullable Leniency judged, Predicate<Candidate> wanted, int mostUnfit) {
         gaveUp = false;
+        rivalFails = false;
         try {
             int unfit = 0;
             for (boolean begun = begin(through); begun && unfit < mostUnfit && !gaveUp && search.solve(); ) {
@@ -160,6 +164,7 @@ public final class Prospects {
                 if (flaw != Circuit.NONE) {
                     unfit++;
                     gaveUp = judge != null && judge.rivals.gaveUp();
+                    rivalFails |= judge != null && judge.rivals.colouring.failure != null;
                     search.rejectWithChoices(search.colouring.atomCause[flaw]);
                     continue;
                 }

@@ -323,6 +323,7 @@ public final class BufferEnd extends OwnEnd {
                 || isBlockedBriefly()
                 || (half != null && !hasSupply())
                 || ((!hasSupply() || isJoinInput()) && isAffectedFromAfar())
+                || (coupling != null && isJoinInput() && coupling.isCrowded())
                 || ((definition.lossy() || region.needsReasons) && !isKnown());
     }
 

@@ -58,6 +58,11 @@ public abstract class Fold extends LiveEnd {
     /** As {@link Region#awaitsVerdict}, for a lane of one of its ports. */
     public abstract boolean awaitsVerdict(Lane client);
 
+    /** Whether the client's first request needs no partner, and is about to fire inside the fold. */
+    public boolean servesAlone(Lane client) {
+        return false;
+    }
+
     /** Called in place of offering one of its ports. */
     public void noteChange(OwnEnd port) {
         if (awaitingWord.get(port.index) != port.awaitsWord()) {

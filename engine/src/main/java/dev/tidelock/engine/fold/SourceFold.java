@@ -83,6 +83,11 @@ final class SourceFold extends Fold {
     }
 
     @Override
+    public boolean servesAlone(Lane client) {
+        return lanes.of(client).isFirstStopped();
+    }
+
+    @Override
     public boolean awaitsVerdict(Lane client) {
         PutLane lane = lanes.of(client);
         sifter.noteTimeout(lane);

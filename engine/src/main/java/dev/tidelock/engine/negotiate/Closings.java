@@ -190,7 +190,13 @@ final class Closings {
                         .anyMatch(end ->
                                 end.kind().source() && end.servedTicket > request.ticket && !end.equals(lane.end))
                 && question(view, lane, request, lane.position()).answer(view.scope.prospects(), limit)
-                        instanceof Prospects.Chance.RuledOut;
+                        instanceof Prospects.Chance.RuledOut ruling
+                && stands(ruling, request);
+    }
+
+    /** A bad item is waited for like an uncertain end, since it is about to be refused or set aside. */
+    private boolean stands(Prospects.Chance.RuledOut ruling, Closing request) {
+        return !ruling.byBadItem() || !isPatient(request);
     }
 
     /** To be called after steps are planned. */
@@ -300,7 +306,8 @@ final class Closings {
         }
         boolean hasNone = switch (chance) {
             case Prospects.Chance.NoCandidate _ -> true;
-            case Prospects.Chance.RuledOut _ -> !view.attempts.isAttempted(port.viewIndex);
+            case Prospects.Chance.RuledOut ruling ->
+                stands(ruling, request) && !view.attempts.isAttempted(port.viewIndex);
             case Prospects.Chance.Found(Prospects.Candidate step) ->
                 index == lane.cursor && isPassedOver(view, request, step, question);
             case Prospects.Chance.Undecided _ -> false;

@@ -266,7 +266,7 @@ final class Timeouts {
                 first.sessions().forEach(session -> giveUp(session, first, "an earlier seq waited past its timeout"));
                 return;
             }
-            boolean needsVerdict = first.awaitsVerdict() && lane.position() >= dismissedLimit;
+            boolean needsVerdict = first.awaitsVerdict() && !isFirstDismissed();
             if (needsVerdict && first.failedRounds >= MOST_FAILED_ROUNDS) {
                 first.sessions()
                         .forEach(
@@ -286,6 +286,11 @@ final class Timeouts {
             lane.noteUnserved(first);
             refuseFirst(first.fingerprint);
         }
+    }
+
+    /** A verdict says nothing of the puts that a fold has not offered. */
+    private boolean isFirstDismissed() {
+        return lane.position() < dismissedLimit && (lane.port.fold == null || !lane.port.fold.servesAlone(lane));
     }
 
     /** A search sees only a lane's first request. It speaks for the others too, unless their items may go other ways. */

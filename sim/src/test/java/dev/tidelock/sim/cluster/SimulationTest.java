@@ -116,9 +116,10 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
-    @Test
-    void norAtTheLastPlacesOfAJoin() {
-        assertThat(Seeds.run(Simulation::runPolled, 2926, 1).failures()).isEmpty();
+    @ParameterizedTest
+    @ValueSource(longs = {2926, 8891, 9736, 5353, 6724})
+    void norAtTheLastPlacesOfAJoinBehindABadRivalOrInAFold(long seed) {
+        assertThat(Seeds.run(Simulation::runPolled, seed, 1).failures()).isEmpty();
     }
 
     @ParameterizedTest
