@@ -16,7 +16,8 @@
 | A fragment that has dropped out of the tree | It is back or silent, or 1 s has passed (`LostFragments`) |
 | A port that can be a reason, with a client that lacks an earlier request (`LiveEnd.awaitsWord`) | That has come, or the port's 2 s for it have passed (`Gaps`) |
 | A buffer that is closed only since its part has used up its share of `max-bytes` (likewise) | The host has given another, or found the limit reached |
-| An end that is blocked or uncertain for any other cause | That is over, or 0.5 s have passed. It then counts as in doubt, for which promise 4 allows a refusal. |
+| A buffer's end that rounds at its other end make uncertain | They are over, or their coordinator is out of reach (`LiveEnd.isSettling`) |
+| An end that is blocked or uncertain for any other cause | That is over, or [0.5 s have passed](bugs/slow-round-refuses-lossy-put.md#what-the-timer-still-decides). Promise 4 then allows a refusal. No step relies on that end. |
 
 A half whose peer is out of reach is absent, as a cut-off fragment is. If the peer was heard and then takes over a second, a request in the half's own fragment is answered `unknown`.
 So is one, 0.3 s after its timeout, whose own fragment awaits word.

@@ -247,11 +247,26 @@ public final class BufferEnd extends OwnEnd {
 
     @Override
     public boolean isKnown() {
+        return !mayBeChangedByRounds() && isKnownBetweenRounds();
+    }
+
+    @Override
+    public boolean isSettling() {
+        return mayBeChangedByRounds()
+                && isKnownBetweenRounds()
+                && Arrays.stream(affecting).allMatch(BufferEnd::isDecidedSoon);
+    }
+
+    private boolean mayBeChangedByRounds() {
         for (BufferEnd other : affecting) {
             if (other.uses > 0 || (other.reserved > 0 && (other.region.equals(region) || !other.hasHadTurn()))) {
-                return false;
+                return true;
             }
         }
+        return false;
+    }
+
+    private boolean isKnownBetweenRounds() {
         return twin != null
                 && (coupling == null || coupling.isExact())
                 && yielding == null

@@ -164,6 +164,11 @@ public abstract class LiveEnd {
         return false;
     }
 
+    /** Whether it is uncertain only until rounds that use its buffer's other end are over, and their coordinator is in reach. */
+    public boolean isSettling() {
+        return false;
+    }
+
     /** Whether the end's state may serve as a reason for whichever chain is admitted. */
     public abstract boolean isCertain();
 

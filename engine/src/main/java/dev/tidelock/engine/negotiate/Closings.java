@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * since no other fragment sees them all. Only a take behind a lossy is left to the holder of its port, whose rounds may bind it.
  */
 final class Closings {
-    /** An end that is blocked or uncertain is waited for so long. After that it counts as in doubt, for which promise 4 allows a refusal. */
+    /** An end that a fault or a limit may keep blocked or uncertain is waited for so long. Promise 4 then allows a refusal. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** It is about the request at that index, as of when its port was held here or not. */
@@ -416,7 +416,7 @@ final class Closings {
     }
 
     private boolean isWorthWaitingFor(LiveEnd end, Closing request) {
-        return (isPatient(request) || end.awaitsWord()) && isInFlux(end);
+        return (isPatient(request) || end.awaitsWord() || end.isSettling()) && isInFlux(end);
     }
 
     private boolean isPatient(Closing request) {

@@ -24,6 +24,7 @@ final class MirrorEnd extends LiveEnd {
     private boolean firstContent;
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
+    private boolean settling;
     private boolean certain;
     private boolean awaitsWord;
     private int cellRoom = Integer.MAX_VALUE;
@@ -68,6 +69,7 @@ final class MirrorEnd extends LiveEnd {
         blocked = offer.getBlocked();
         certain = offer.getCertain();
         awaitsWord = offer.getAwaitsWord();
+        settling = offer.getSettling();
         cellRoom = offer.getCellRoom() == 0 ? Integer.MAX_VALUE : offer.getCellRoom();
         wanted = offer.getWanted();
         answersQuestions = offer.getHalf();
@@ -176,6 +178,11 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public boolean isOutOfService() {
         return blocked || heldFromBefore || piece.votes.isPassedOver();
+    }
+
+    @Override
+    public boolean isSettling() {
+        return settling && !piece.votes.isPassedOver();
     }
 
     /** The offer does not say how much room there is, so a round under way may have had all of it. */

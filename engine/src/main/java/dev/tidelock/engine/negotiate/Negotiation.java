@@ -70,8 +70,8 @@ public final class Negotiation {
     void noteNewPath() {
         lender.noteNewPath();
         closings.noteNewPath();
-        // A round that blocks the other end of a buffer may have gone out of reach.
-        region.own.ends.stream().filter(end -> end.reasons > 0).forEach(LiveEnd::holdsChanged);
+        // A round that blocks or unsettles the other end of a buffer may have gone out of reach.
+        region.own.ends.stream().filter(LiveEnd::isHeld).forEach(LiveEnd::holdsChanged);
         region.schedule();
     }
 

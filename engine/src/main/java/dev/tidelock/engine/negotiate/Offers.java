@@ -196,6 +196,7 @@ final class Offers {
                 .setLoan(end.loan)
                 .setCertain(end.isCertain())
                 .setAwaitsWord(end.awaitsWord())
+                .setSettling(end.isSettling())
                 .setWanted(end.definition.lossy() && end.isWanted())
                 .setBacklog(end.takesOnlyBacklog || end.givesBacklog)
                 .setBusy(end.busy);
