@@ -13,17 +13,24 @@ Take a step that gives B's put to A's take. Some message is the last that A need
 B and C receive the same in both. If they give the item to C, the first run has it twice. If they acknowledge the put, the second has lost it. So the put waits, and with it the writer's later ones, which must keep their order.
 The only way out is for B to decide, so that A's take is the one that waits. That protects B from losing A only by exposing A to losing B.
 
-The same two runs hold for a step from B to C that A decides. In the first A has committed it, and has then given the writer's next item to its own reader. In the second A has given it up, and given that very item to its reader,
-in a round of which B hears later or never. If B has voted for no such round, though, the second run cannot have happened. Safety then rests only on the rule that the coordinator's log is the truth.
+A step from B to C is caught too if it follows such a step of the same writer. Its put cannot complete before the earlier one. If B has voted for a third, again to A, C's take cannot be freed either: A may have committed all three.
 
 ## What it does not
 
-So the wait of C's reader is not forced. It follows from the design, and the bug stays open.
+B and C could safely finish any other step between them for which both have voted, and they need not vote behind a step of A's. So the wait of C's reader is not forced. It follows from the design, and the bug stays open.
 
 | Way out | What is known |
 |---|---|
 | A always leaves such steps to B. | [Built before loans](bugs/bystanding-site-blocks-steps.md). It survived every cut, but A's reader fell from 320 items to 76, and was passed by younger takes. |
 | B and C finish a round for which both have voted. | A may abort any round until it has logged it, and tells neither before it plans anew. It would have to ask them first, and a round would have to name those that it depends on. Not built. |
-| The root moves to the fragment that all these steps share. | Not built. It does not help where no fragment is in all of them. |
+| The root moves to the fragment that all these steps share. | [Tried with a fixed root](choice-of-root.md). It ends this wait, and makes another pair wait instead. |
 
-No second model has checked this page.
+## The check
+
+A model that did not write this page has checked it. **It does not show that the bug cannot be fixed.**
+
+| Claim | Result |
+|---|---|
+| A put in a step with A must wait. | It holds if A may end its own take during the cut. What is forced is only that one of the two sides waits, and promise 5 allows that. |
+| The same two runs hold for any step from B to C that A decides. | Wrong, and corrected above. The second run had A give B's item away in a round of which B never heard, but A cannot commit without B's vote. |
+| The wait of C's reader is not forced. | It holds. With the root at B, that reader went on after 12 of 12 cuts. |

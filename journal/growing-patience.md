@@ -23,4 +23,11 @@ No rule both bounds the wait of an enabled step and serves every request whose s
 
 The readers can repeat this with the roles swapped, for ever. Any number of round trips is such a B, so patience cannot fit within the bound on waiting. And some B must be chosen, since an enabled step must complete in bounded time. It is one minute.
 
+A second model looked for a rule that keeps 0.4.0's bound of 1 s, and checked this argument. It leaves out that the readers' takes could be held back too, which brings the places up to B closer.
+That changes only the number: let the takes be sent 2B + 1 apart, whatever the answers. The first has fired by B, and the rival by 2B, before the second is sent.
+Acknowledging the rival without using the place would exceed the buffer's capacity, and giving the put one place at a time would be half a step.
+
+So the default breaks one of two promises. Without growth, that put starves for good. With it, a rival waits for up to a minute, and only beside a request that is starving. The second is the lesser harm, so growth stays.
+The manual promises 1 s, as it did, and the README lists the gap. `TwoPartnersTest.norDoesTheDefaultDelayARivalForLonger` is expected to fail.
+
 A rival's timeout is a B of its own: it must be answered in time, and may not be refused beside its partner. So within one shard, a request that has timed out is not held back, and [a wait that delays its verdict ends](bugs/patience-leaves-timeout-unknown.md).

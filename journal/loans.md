@@ -143,7 +143,7 @@ A source that has just had its step is now watched again without a search. That 
 ## What remains
 
 1. **A cut-off rival.** While it has a request for an end, it decides the lower steps there, and they are in doubt if it is cut off. Handing each back would cost two more round trips a turn,
-   and its own step would hold the same port. Promise 5 allows it.
+   and its own step would hold the same port. It is [an open bug](cut-off-rival.md).
 2. **A ring's long way.** Every spanning tree leaves out a wire of a ring, and a step across that wire is decided by a fragment above both ends. Shortcuts cover one wire. More would need several trees,
    and then the fragments that want an end would no longer lie on one path.
 3. **The look.** A low put flows only if no high put comes during its round, so short gaps in a far high stream go unused.

@@ -1,0 +1,90 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Service.item;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A step relies on an absence at far ports, where requests come and go in less than a round trip. */
+class SpoiltAbsenceTest {
+    private static final long BOUND_MILLIS = 2000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void takesThatTimeOutHoldUpNoPutBeforeBranchingLossies() {
+        assertThat(longestWaitMillis(reader -> {
+                    if (random.nextInt(50) == 0) {
+                        reader.poll(20);
+                    }
+                }))
+                .isLessThan(BOUND_MILLIS);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void norIfTheyAreCancelled() {
+        long millis = longestWaitMillis(reader -> {
+            if (random.nextInt(50) == 0) {
+                reader.keepOpen(1);
+            } else if (random.nextInt(20) == 0) {
+                reader.session.cancel();
+            }
+        });
+        assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail for the short gaps, as the README's known issues say. */
+    @Test
+    void aLowPutUsesAGapInAFarHighStream() {
+        assertThat(lowPutsBesideAHighOneEvery(200)).isPositive();
+        int puts = lowPutsBesideAHighOneEvery(20);
+        assertThatThrownBy(() -> assertThat(puts).isPositive()).isInstanceOf(AssertionError.class);
+    }
+
+    private static long longestWaitMillis(Consumer<Service> read) {
+        Lockstep cluster = new Lockstep(
+                "(in, %s) { %s }".formatted(eight("p#, q#", ", "), eight("lossy(in, a#) xrouter(a#, p#, q#)", " ")),
+                "in=0 " + eight("a#=0 p#=1 q#=2", " "));
+        cluster.spread(40);
+        List<Service> readers =
+                Arrays.stream(eight("p# q#", " ").split(" ")).map(cluster::open).toList();
+        Service writer = cluster.open("in");
+        cluster.run(4000, () -> {
+            writer.keepOpen(1);
+            readers.forEach(read);
+        });
+        return writer.longestGapMillis(0);
+    }
+
+    private static String eight(String pattern, String separator) {
+        return IntStream.range(0, 8)
+                .mapToObj(number -> pattern.replace("#", Integer.toString(number)))
+                .collect(Collectors.joining(separator));
+    }
+
+    private static int lowPutsBesideAHighOneEvery(int millis) {
+        Lockstep cluster = new Lockstep(
+                "(hi, a, b, c, out) { sync(a, lo) sync(b, lo) sync(c, lo) prioritymerger(hi, lo, out) }",
+                "a=0 lo=0 b=2 c=3 hi=1 out=1");
+        cluster.spread(80);
+        Service high = cluster.open("hi");
+        Service low = cluster.open("a");
+        cluster.open("out").takeAll(5000);
+        cluster.run(1000);
+        cluster.run(5000, () -> {
+            if (cluster.millis() % millis == 0) {
+                high.put(item(1));
+            }
+            low.keepOpen(1);
+        });
+        return low.completions();
+    }
+}
