@@ -15,6 +15,7 @@
 | Any such end in a lower fragment, or a cell that is held there | Its home has answered likewise (`FarQuestions`) |
 | A fragment that has dropped out of the tree | It is back or silent, or 1 s has passed (`LostFragments`) |
 | A port that can be a reason, with a client that lacks an earlier request (`LiveEnd.awaitsWord`) | That has come, or the port's 2 s for it have passed (`Gaps`) |
+| Such a port with a client that is [awaited](awaited-clients.md) (likewise) | That is back, or its lease is over |
 | A buffer that is closed only since its part has used up its share of `max-bytes` (likewise) | The host has given another, or found the limit reached |
 | A buffer's end that rounds at its other end make uncertain | They are over, or their coordinator is out of reach (`LiveEnd.isSettling`) |
 | An end that is blocked or uncertain for any other cause | That is over, or [0.5 s have passed](bugs/slow-round-refuses-lossy-put.md#what-the-timer-still-decides). Promise 4 then allows a refusal. No step relies on that end. |

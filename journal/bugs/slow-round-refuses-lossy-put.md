@@ -8,11 +8,13 @@
 
 **Fix.** The end says that it is *settling*, in its offers too, and a verdict waits for as long as the round's coordinator is in reach. Release 0.4.0 skips that field and never sends it, so beside it the timer applies.
 
-**Test.** `SlowRoundTest`. The seeds never met this: with the 0.5 s set to 0, all 600 of `sim/seeds polled` passed.
+The same mistake refused a put while its reader was [awaited](../awaited-clients.md) after a redirect. That port now [awaits word](../unseen-is-not-absent.md).
+
+**Test.** `SlowRoundTest` and `SentAwayTest.aPutIsNotRefusedMeanwhile`. The seeds never met this: with the 0.5 s set to 0, all 600 of `sim/seeds polled` passed.
 
 ## What the timer still decides
 
-It says when a request that has timed out is refused beside an end that a fault or a limit may keep unusable: a late vote, a paused part, an awaited client, a reader over its limit or a step in doubt.
+It says when a request that has timed out is refused beside an end that a fault or a limit may keep unusable: a late vote, a paused part, a reader over its limit or a step in doubt.
 It lets no `lossy` lose and no low put pass, since a step needs every reason to be certain at its home (`Needs`).
 
 Answering `unknown` there was rejected on paper. That withdraws a take just as a refusal does, so it saves no item. And the client could not go on to its next seq for as long as the fault or the limit lasted.

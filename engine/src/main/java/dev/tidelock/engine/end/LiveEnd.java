@@ -293,7 +293,7 @@ public abstract class LiveEnd {
     public abstract boolean awaitsItems();
 
     /**
-     * Whether it is uncertain or closed only until word comes that is due within seconds: a client's missing request, or another share of
+     * Whether it is uncertain or closed only until word comes that is due within seconds: a client's return or missing request, or another share of
      * {@code max-bytes}. No request is refused for that.
      */
     public boolean awaitsWord() {

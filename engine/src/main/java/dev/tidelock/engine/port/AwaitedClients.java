@@ -55,7 +55,7 @@ final class AwaitedClients {
         if (port.canBeReason()) {
             expect(lane, lastSeq);
             absent.add(lane);
-            port.changed();
+            port.noteAwaited();
         } else {
             lane.setNote(Effect.Note.AWAITED, 0);
         }
@@ -102,7 +102,7 @@ final class AwaitedClients {
         if (port.region.part.isOpen()) {
             port.region.part.write(new Effect.Note(port.store.index(), hash, Effect.Note.PARKED, 0));
             port.region.part.noteActivity();
-            port.changed();
+            port.noteAwaited();
         }
     }
 
@@ -130,7 +130,7 @@ final class AwaitedClients {
             lease.cancel();
         }
         if (absent.remove(lane)) {
-            port.changed();
+            port.noteAwaited();
         }
     }
 }

@@ -30,17 +30,15 @@ final class Gaps {
             stopWaiting();
         } else if (opened && lanes == 1) {
             patience = port.region.context.timers.after(PATIENCE_NANOS, this::stopWaiting);
-            port.region.portsAwaitingWord += port.awaitsWord() ? 1 : 0;
-            port.changed();
+            port.noteAwaited();
         }
     }
 
     private void stopWaiting() {
         if (patience != null) {
-            port.region.portsAwaitingWord -= port.awaitsWord() ? 1 : 0;
             patience.cancel();
             patience = null;
-            port.changed();
+            port.noteAwaited();
         }
     }
 }

@@ -40,6 +40,7 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     private int lanesAside;
     private boolean hasSuccessor;
     private boolean savesForSuccessor;
+    private boolean awaitedWord;
 
     final Generations generations;
     final EphemeralNames ephemeral = new EphemeralNames();
@@ -212,7 +213,16 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
 
     @Override
     public boolean awaitsWord() {
-        return gaps.areAwaited() && canBeReason();
+        return (gaps.areAwaited() || !awaited.isEmpty()) && canBeReason();
+    }
+
+    /** It has begun or ceased to await a request or a client. */
+    void noteAwaited() {
+        if (awaitedWord != awaitsWord()) {
+            awaitedWord = !awaitedWord;
+            region.portsAwaitingWord += awaitedWord ? 1 : -1;
+        }
+        changed();
     }
 
     @Override

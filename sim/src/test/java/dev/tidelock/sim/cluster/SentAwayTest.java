@@ -56,6 +56,19 @@ class SentAwayTest {
         assertThat(writer.hears()).containsExactly("1 completed");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aPutIsNotRefusedMeanwhile(Upkeep upkeep) throws IOException {
+        redirect(upkeep);
+        Service writer = cluster.open("in");
+        writer.session.put(1, item(1), 0);
+        cluster.run(2000);
+        assertThat(writer.hears()).doesNotContain("1 refused");
+        writer.session.put(1, item(1), 0);
+        cluster.run(100);
+        assertThatATakeGetsTheItem();
+    }
+
     @Test
     void aParkedTakeIsNotAwaitedOnceItIsRepeated() throws IOException {
         redirect(Upkeep.FAILOVER_WHILE_PARKED);
