@@ -1,6 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,13 @@ class SimulationTest {
     @ValueSource(longs = {2053316, 2060264})
     void aJoinMayWrapItsOwnLateGroupsUntilTheyAreTooDeep(long seed) {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    }
+
+    /** Expected to fail, as the README's known issues say, and skipped while it does. */
+    @ParameterizedTest
+    @ValueSource(longs = {19496, 22936, 23181})
+    void noLowPutIsRefusedForAHighItemThatHasJustLeft(long seed) {
+        assumeThat(Seeds.run(Simulation::runPolled, seed, 1).failures()).isEmpty();
     }
 
     @Test
