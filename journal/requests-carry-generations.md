@@ -80,7 +80,7 @@ A [late copy](#late-requests) of a `resume` without `generation` looks like a ne
 |---|---|---|
 | A new name's first HTTP request can get 412, as if the name had been erased: about one in ten million, at a port that has erased a million. With twice the erased names that [fit](../docs/limits.md#memory) it is one in 2,000, and with four times, one in five. Libraries and commands get past it. | Erased names are kept for good, in a Bloom filter. | `resume`, as the error says. Reuse names. |
 | A late copy of a `resume` without a generation ends the name's requests. So does a held opening of a 0.3.0 library. | It has the same bytes as a restart. | [Peek first](../docs/api.md#generations); upgrade the library. |
-| A reset by a proxy or a firewall withdraws a saved request. | It looks like the client's death. | Keep their idle timeouts above those of requests. |
+| A reset by a proxy or a firewall withdraws a saved request. A library [has a second to return](bugs/proxy-reset-loses-item.md). | It looks like the client's death. | Keep their idle timeouts above those of requests. |
 | A delayed copy of a waiting request starts its timeout afresh. | It looks like a repeat, whose timeout runs from its arrival. | |
 | A close behind over 30 pipelined HTTP requests is noticed up to 2 s late. | It lies behind bytes that the server has no room to read. | Pipeline fewer. |
 | An idle session of a 0.2.0 library that never resumed can rejoin a name that was taken over, as a new one can. If it resumes or repeats a request, it is told which release it needs. | Its reconnect has the same bytes as a first opening by 0.3.0's. | Upgrade the library first. |

@@ -99,6 +99,11 @@ public interface Session {
     /** The client has closed its connection. Its operations are withdrawn, and the caller hears nothing more. */
     void close();
 
+    /** The same for a stream whose connection a proxy may have ended. For a moment, no step relies on its requests' absence. */
+    default void closeInDoubt() {
+        close();
+    }
+
     /**
      * The way to the client has broken: a forwarding server died, the connection fell silent, or this server is
      * stopping. Saved requests stay, under their timeout or lease, and the others stop waiting. The caller hears nothing

@@ -9,15 +9,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A port's clients that a healthy cluster has sent away, and that may have a request of which the log knows nothing. Until each is back
  * or its lease is over, no step relies on the absence of a request here. The log names them, so their next leader or deployment waits too.
  */
 final class AwaitedClients {
+    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final PortEnd port;
 
-    /** Of each client that the log names. */
+    /** Of each client that the log names, or that may be redialling. */
     private final Map<ClientLane, Absence> leases = new HashMap<>(0);
 
     private final Set<ClientLane> absent = new HashSet<>(0);
@@ -58,6 +61,15 @@ final class AwaitedClients {
             port.noteAwaited();
         } else {
             lane.setNote(Effect.Note.AWAITED, 0);
+        }
+    }
+
+    /** The client has died, or is about to be back. The log does not name it, or a dead one would cost the next leader a whole lease. */
+    void awaitRedial(ClientLane lane) {
+        if (port.canBeReason() && !leases.containsKey(lane)) {
+            leases.put(lane, new Absence(port.region.context, REDIAL_NANOS, () -> end(lane)));
+            absent.add(lane);
+            port.noteAwaited();
         }
     }
 

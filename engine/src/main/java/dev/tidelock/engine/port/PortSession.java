@@ -352,6 +352,16 @@ public final class PortSession implements Session {
         }
     }
 
+    @Override
+    public void closeInDoubt() {
+        ClientLane left = lane;
+        boolean waited = left != null && highestSeq >= left.position();
+        close();
+        if (left != null && waited) {
+            left.port.awaited.awaitRedial(left);
+        }
+    }
+
     private void disconnect() {
         // The handover has not redirected a stream that ends in this term.
         if (stream && lane != null && lane.sessions.size() == 1 && checkedIn) {

@@ -364,10 +364,12 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (session == null) {
             return;
         }
-        if (closedByClient && liveness.isLive()) {
-            session.close();
-        } else {
+        if (!closedByClient || !liveness.isLive()) {
             session.detach();
+        } else if (reconnects && !revoked) {
+            session.closeInDoubt();
+        } else {
+            session.close();
         }
     }
 }

@@ -218,6 +218,11 @@ public final class ShardSession {
         end(Session::close);
     }
 
+    /** See {@link Session#closeInDoubt}. */
+    public void closeInDoubt() {
+        end(Session::closeInDoubt);
+    }
+
     /** Ends the session for any other reason, which leaves saved requests waiting. The listener hears nothing more. */
     public void detach() {
         end(Session::detach);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -118,6 +119,24 @@ class DurableWaitingTest {
         sharer.take();
 
         assertThat(sharer.hears()).containsExactly("1 completed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"out=0, true", "out=1, true", "out=0, false", "out=1, false"})
+    void aStreamWhoseConnectionWasClosedHasASecondToReturn(String placement, boolean returns) {
+        cluster = new Lockstep(TAP, "in=0 " + placement);
+        takeOne(NO_TIMEOUT).session.closeInDoubt();
+        cluster.run(900);
+        Service writer = cluster.open("in");
+        writer.session.put(1, item(1), 0);
+        assertThat(writer.hears()).isEmpty();
+        cluster.run(returns ? 0 : 200);
+        Service reader = cluster.open("out", "reader");
+        reader.take();
+        reader.session.checkIn();
+
+        assertThat(writer.hears()).containsExactly("1 completed");
+        assertThat(reader.taken).hasSize(returns ? 1 : 0);
     }
 
     private Service ownedBy(long owner, Opening.Kind kind) {

@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""A `lossy` loses no item for which a live client's take is saved (docs/promises.md, Waiting).
+
+A library's reader waits behind a proxy, which ends the connection. The reader needs 0.3 s for the next. An item put
+meanwhile must reach the reader. With `--way dead` the reader is killed, and a timed put or its repeat must complete
+within 2 s. With `--way http` the reader has no library, and repeats its take. With `--control` the connection stays.
+"""
+
+import signal
+import socket
+import time
+from contextlib import suppress
+from functools import partial
+
+from harness import services
+from harness.cluster import Cluster, Verdict, background, finish, options, run
+from harness.open_requests import Sent
+
+READER = """import tidelock
+reader = tidelock.connect().reader("tap/out", "reader")
+print("open")
+print(reader.take(timeout=6))"""
+
+
+def proxy(target: str, ends: list[socket.socket]) -> str:
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def carry(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while piece := source.recv(32_768):
+                sink.sendall(piece)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept() -> None:
+        for _ in range(100):
+            near = listener.accept()[0]
+            far = socket.create_connection(("127.0.0.1", int(target.rpartition(":")[2])))
+            ends.append(near)
+            background(partial(carry, near, far))
+            background(partial(carry, far, near))
+
+    background(accept)
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def over_http(c: Cluster, control: bool) -> Verdict:
+    take = Sent(c, 0, "take", "tap/out", "reader", seq=1)
+    time.sleep(1)
+    if not control:
+        take.close()
+    time.sleep(0.05)
+    put = background(lambda: c.put("tap/in", "writer", 1, "item"))
+    time.sleep(0.25)
+    repeat = c.take("tap/out", "reader", 1, timeoutMs=2000)
+    put.result().check()
+    return repeat.ok, f"the repeated take got {repeat}"
+
+
+def case() -> Verdict:
+    given = options(way=("library", "dead", "http"), control=False)
+    with Cluster(1, heap="512m") as c:
+        c.deploy("tap", "(in, out) { lossy(in, out) }")
+        if given.way == "http":
+            return over_http(c, given.control)
+        ends: list[socket.socket] = []
+        reader = services.start(c, services.command(c, "python", READER), addresses=proxy(c.servers[0].address, ends))
+        services.hear(reader)
+        time.sleep(1)
+        if given.way == "dead":
+            reader.kill()
+            time.sleep(0.1)
+            began = time.monotonic()
+            put = c.put("tap/in", "writer", 1, "item", timeoutMs=0)
+            while put.outcome == "unknown" and time.monotonic() - began < 2:
+                put = c.put("tap/in", "writer", 1, "item", timeoutMs=0)
+            seconds = time.monotonic() - began
+            return put.ok and seconds < 2, f"after {seconds:.1f} s, the put got {put}"
+        reader.send_signal(signal.SIGSTOP)
+        for end in [] if given.control else list(ends):
+            end.shutdown(socket.SHUT_RDWR)
+        time.sleep(0.05)
+        putting = background(lambda: c.put("tap/in", "writer", 1, "item"))
+        time.sleep(0.25)
+        reader.send_signal(signal.SIGCONT)
+        putting.result().check()
+        heard = finish(reader, 20).check().out.strip()
+    return heard.startswith("Completed"), f"the reader got {heard}"
+
+
+run(case)
