@@ -2,8 +2,8 @@
 """Long decimals "keep all their digits in comparisons, keys, conversions and results" (docs/language.md, Expressions),
 also where they are written in an `#RBA` rule.
 
-A rule sends amounts that equal a price to `exact`, and others to `other`. An amount that is written exactly as the price
-must get to `exact`. With --control two filters do the same.
+A rule sends amounts that equal a price to `exact`, and others to `other`. An amount that is written exactly as the
+price must get to `exact`. With --control two filters do the same.
 """
 
 from urllib.request import urlopen

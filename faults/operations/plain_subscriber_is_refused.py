@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""With items held, a subscriber may be added, or removed if its queue is empty (docs/operations.md, Where held items go).
+"""With items held, a subscriber may be added, or removed if its queue is empty (docs/operations.md, Where held items
+go).
 
---way gate: approvals queue for a `syncdrain`, and an audit of the approvals that are used is added.
---way row: a subscriber is added between two fifos in a row, which hold three items. --way leave: it is removed there,
-with its queue empty. With --control the subscriber is at the output.
+--way gate: approvals queue for a `syncdrain`, and an audit of the approvals that are used is added. --way row: a
+subscriber is added between two fifos in a row, which hold three items. --way leave: it is removed there, with its queue
+empty. With --control the subscriber is at the output.
 """
 
 from harness.cluster import Cluster, Verdict, options, run, say

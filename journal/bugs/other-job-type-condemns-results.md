@@ -9,3 +9,6 @@
 **Cost.** If the mended field has another name in the result, good puts are refused, as when only the worker is mended.
 
 **Test.** `BlameTest.anotherTypeInAnotherFieldSaysNothingOfAResult`.
+
+**What remains.** An independent model tester of this fix showed both sides. `bad_records_fill_jobs` is that cost, which this fix caused. In `text_id_condemns_results`, jobs and results are bare values, so the place is the same and a good result still goes.
+No forecast from types gets both right: only working the waiting job would tell, and the buffer has no place for it. The fix stays, since before it any field of any job could cost good results.

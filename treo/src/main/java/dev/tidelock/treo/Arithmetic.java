@@ -1,5 +1,6 @@
 package dev.tidelock.treo;
 
+import dev.tidelock.model.Decimal;
 import dev.tidelock.model.LongNumbers;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -61,8 +62,10 @@ final class Arithmetic {
 
     static boolean same(Datum left, Datum right) {
         return switch (left) {
-            case Datum.Whole(long a) when right instanceof Datum.Decimal(Double b) -> (double) a == b;
-            case Datum.Decimal(Double a) when right instanceof Datum.Whole(long b) -> a == (double) b;
+            case Datum.Whole(long a) when right instanceof Datum.Whole(long b) -> a == b;
+            case Datum.Whole _, Datum.Decimal _
+            when right instanceof Datum.Whole || right instanceof Datum.Decimal ->
+                digits(left).equals(digits(right));
             case Datum.Component a
             when right instanceof Datum.Component b -> a.syntax().equals(b.syntax());
             default -> left.equals(right);
@@ -76,7 +79,15 @@ final class Arithmetic {
         if (left instanceof Datum.Whole(long a) && right instanceof Datum.Whole(long b)) {
             return Long.compare(a, b);
         }
-        return (int) Math.signum(number(left, operator, place) - number(right, operator, place));
+        double difference = number(left, operator, place) - number(right, operator, place);
+        return difference == 0 ? digits(left).compareTo(digits(right)) : (int) Math.signum(difference);
+    }
+
+    private static Decimal digits(Datum number) {
+        return Decimal.parse(
+                number instanceof Datum.Decimal(Double real)
+                        ? LongNumbers.text(real)
+                        : Long.toString(((Datum.Whole) number).value()));
     }
 
     private static long apply(long a, String operator, long b, ParserRuleContext place) {

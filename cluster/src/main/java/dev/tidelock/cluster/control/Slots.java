@@ -64,6 +64,12 @@ final class Slots {
     }
 
     private PlacementRule asFarAsMet(PlacementRule rule) {
+        if (Stream.concat(
+                        offered.stream().map(ShardSlot::site),
+                        catalog.members().stream().map(member -> member.server().site()))
+                .noneMatch(site -> site.equals(rule.site()))) {
+            return new PlacementRule(rule.nodes(), null, null, rule.spread());
+        }
         Stream<String> durableSites = Stream.concat(
                 unmade.values().stream().map(Server::site),
                 catalog.dataShards().stream().filter(Shard::siteDurable).map(Shard::site));

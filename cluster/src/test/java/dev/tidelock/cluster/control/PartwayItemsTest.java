@@ -149,6 +149,10 @@ class PartwayItemsTest {
             0 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) filter<"value">(y, a) fifo1(a, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) filter<"value">(y, a) fifo1(a, b) JOIN }
             0 | in->b | (in, a, o) { fifo1(in, b) syncdrain(a, b) sync(a, o) } | (in, a, o, n) { fifo1(in, b) syncdrain(a, b) sync(a, o) fifo1(b, n) }
             1 | in->b | (in, a, o, n) { fifo1(in, b) syncdrain(a, b) sync(a, o) sync(b, n) } | (in, a, o, m) { fifo1(in, b) syncdrain(a, b) sync(a, o) sync(b, m) }
+            1 | a->out | (a, b, out, late) { JOIN } | (a, out, late) { transformer<"1">(a, b) JOIN }
+            0 | a->out | (a, q, out, late) { sync(q, b) JOIN } | (a, q, n, out, late) { sync(q, b) fifo1(a, n) JOIN }
+            1 | in->a | (in, p, out, late) { fifo1(in, a) filter<"value">(in, b) sync(p, b) JOIN } | (in, out, late) { fifo1(in, a) sync(in, b) JOIN }
+            1 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN }
             1 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) join<"value", "2s", 9>(a, b, out, late) }
             0 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) JOIN }
             """)

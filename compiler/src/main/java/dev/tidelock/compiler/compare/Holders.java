@@ -159,6 +159,10 @@ final class Holders {
                 && !beforeExpressions.get(profile.vertex());
     }
 
+    boolean pairsByKey(int vertex) {
+        return keyedBuffers.get(vertex) instanceof Primitive.Join;
+    }
+
     boolean givesPairs(int vertex, int output) {
         return output == 0 && pairers.get(vertex);
     }
@@ -340,6 +344,9 @@ final class Holders {
         shifters.set(vertex, primitive instanceof Primitive.Lossy);
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
+            if (rules.rules().size() > 1) {
+                channel.outputs().forEach(shifters::set);
+            }
             prefilled.set(vertex, rules.cells().stream().anyMatch(cell -> cell.initial() != null));
             if (channel.inputs().size() > 1) {
                 Predicate<Rule> combines = rule -> rule.inputs().size() > 1;

@@ -116,13 +116,15 @@ final class Spread {
             int count = editedInputs.get(vertex).size();
             return count > 1 ? Ways.SEVERAL : count == 1 || rewritten.contains(vertex) ? vertex : Ways.NONE;
         });
-        Predicate<List<Edge>> bringStrangers = strangers(origins);
+        Predicate<List<Edge>> outOfTurn = differIn(before.holders.shifters, origins);
+        Predicate<List<Edge>> keyedOtherwise = outOfTurn.or(differIn(before.holders.fallible, origins));
         List<Integer> mixing = new ArrayList<>();
         List<Integer> waiting = new ArrayList<>();
         for (int meeting : meetings) {
             List<Edge> inputs = graph.edges(meeting, Direction.UP);
             Predicate<Edge> reached =
                     input -> origins[input.to()] != Ways.NONE || editedInputs.containsEntry(meeting, input.to());
+            Predicate<List<Edge>> bringStrangers = before.holders.pairsByKey(meeting) ? keyedOtherwise : outOfTurn;
             long count = inputs.stream().filter(reached).count();
             if (count > 1
                     && (origins[meeting] == Ways.SEVERAL
@@ -137,12 +139,12 @@ final class Spread {
         beforePartners.or(graph.reach(waiting, Direction.UP));
     }
 
-    /** Whether inputs that one part of the edit feeds can bring different items together, and not only copies of one. */
-    private Predicate<List<Edge>> strangers(int[] origins) {
+    /** Whether some inputs have others of those vertices between them and the edit. */
+    private Predicate<List<Edge>> differIn(BitSet vertices, int[] origins) {
         Holders holders = before.holders;
         PortSet[] shifts = holders.ways.ports(
                 Direction.UP,
-                vertex -> holders.shifters.get(vertex) && origins[vertex] != Ways.NONE
+                vertex -> vertices.get(vertex) && origins[vertex] != Ways.NONE
                         ? PortSet.of(Integer.toString(vertex), true)
                         : PortSet.NONE);
         return inputs -> inputs.stream()
