@@ -11,3 +11,6 @@
 **Cost.** `Opened` has a new field. A leader of 0.4.0 leaves it out, so the wait stays 10 s there unless another server takes the lead.
 
 **Tests.** Those scripts, and `test_a_dead_way_is_soon_left_though_it_has_carried_large_values`.
+
+**What remains.** An independent model tester of the fix (`second_dead_way_delays_put`) found that a second dead way cost 10 s while one large put waited. That now holds only after leaving a relay.
+A way that drops only answers costs 10 s too (`--way answers`), since its leader still hears the pings.

@@ -397,7 +397,9 @@ export class Link {
       this.#drop(stream);
       return;
     }
-    if (opened && this.#current) this.#leftDeadWay = this.#isSilent() && !!this.#current.channel.sendsLarge;
+    if (opened && this.#current) {
+      this.#leftDeadWay = this.#isSilent() && !!this.#current.channel.sendsLarge && this.#detour.relayedTo !== "";
+    }
     const dialling = opened?.relayed ? this.#streamTo(opened.leader ?? "") : undefined;
     // Its connection then outlasts it, since that may only be slow to come about.
     if (dialling && !dialling.connected) dialling.quietTicks = 0;

@@ -259,7 +259,7 @@ class Link:
             self._drop(stream)
             return False
         if current:
-            self._left_dead_way = self._is_silent() and current.channel.sends_large
+            self._left_dead_way = self._is_silent() and current.channel.sends_large and bool(self._detour.relayed_to)
         dialling = self._stream_to(opened.leader)
         if opened.relayed and dialling and not dialling.connected:
             # Its connection then outlasts it, since that may only be slow to come about.

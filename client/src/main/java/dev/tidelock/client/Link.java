@@ -646,7 +646,9 @@ final class Link {
         private void takeOver(Opened opened) {
             attempts.remove(address);
             if (current != null) {
-                leftDeadWay = current.isUnanswered() && current.traffic.sendsLarge();
+                leftDeadWay = current.isUnanswered()
+                        && current.traffic.sendsLarge()
+                        && !detour.relayedTo().isEmpty();
                 current.drop();
             }
             current = this;
