@@ -37,6 +37,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Durable waiting](durable-waiting.md): requests that outlive their leader.
 - [Which endings withdraw a saved request](withdrawals.md): a client's own close, and no server's failure.
 - [Saved requests are ordered by a logical time](logical-time.md): order without the time of day.
+- [Absent rivals](absent-rivals.md): order through a change of leader.
 - [A timeout is refused only on a verdict](timeouts-await-a-verdict.md): no refusal while partners wait.
 - [Unseen is not absent](unseen-is-not-absent.md): no refusal while a partner may be on its way.
 

@@ -538,13 +538,15 @@ public final class Coordinator {
             long ageNanos = context.nowNanos - round.askedNanos;
             if (round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
                 looks.letOthersGo(round);
-                if (round.boundEarly) {
-                    cut(round, 0);
-                }
+            }
+            boolean overdue =
+                    round.yetToVote.stream().anyMatch(piece -> piece.votes.isOverdue(ageNanos, context.nowNanos));
+            if (overdue && round.boundEarly) {
+                cut(round, 0);
             }
             if (isHopeless(round)) {
                 cut(round, 0);
-            } else if (round.reservesRoom && round.yetToVote.stream().anyMatch(piece -> piece.votes.isLate(ageNanos))) {
+            } else if (round.reservesRoom && overdue) {
                 context.count(Counter.OVERDUE_ROUNDS);
                 round.overdue = true;
                 round.yetToVote.forEach(piece -> piece.votes.roundOverdue());

@@ -18,7 +18,9 @@ import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -114,6 +116,9 @@ public abstract class Region {
 
     /** In a region that is not cut, has a closing lane dismissed or served, though the search for steps does not judge it. */
     public void askForVerdict(Lane lane) {}
+
+    /** A request has had its place at the port since that ticket, and younger ones wait while its repeat is expected. */
+    public void expectRepeat(LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {}
 
     /** Whether that fragment is this one, or above or below it in the tree. */
     public abstract boolean reaches(int shard);

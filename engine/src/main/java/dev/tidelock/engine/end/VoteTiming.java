@@ -1,6 +1,7 @@
 package dev.tidelock.engine.end;
 
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** How long one fragment's votes take, and every wait that follows from that. Only progress depends on these times. */
@@ -10,6 +11,9 @@ public final class VoteTiming {
 
     /** A fragment's first vote runs cold code. */
     private static final long FIRST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A handover that has taken longer counts as a fault. */
+    private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A lost link ends a round much sooner. This is for a participant that is connected but cannot commit. */
     private static final long SOONEST_GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -39,6 +43,7 @@ public final class VoteTiming {
     private long missedRound;
 
     private long missedAskedNanos;
+    private OptionalLong handoverNanos = OptionalLong.empty();
 
     /** Whether a round has waited for the fragment all that it ever will, for a vote or an acknowledgement. */
     public boolean isHopeless(long askedNanos, long nowNanos) {
@@ -111,6 +116,16 @@ public final class VoteTiming {
 
     public boolean isLate(long ageNanos) {
         return ageNanos > lateNanos();
+    }
+
+    /** A leader on the fragment's route is about to hand over. */
+    public void expectHandover(long nowNanos) {
+        handoverNanos = OptionalLong.of(nowNanos);
+    }
+
+    /** Whether the vote is late, and no handover explains that. */
+    public boolean isOverdue(long ageNanos, long nowNanos) {
+        return isLate(ageNanos) && (handoverNanos.isEmpty() || nowNanos - handoverNanos.getAsLong() > HANDOVER_NANOS);
     }
 
     /** How long a vote may take without being late. */

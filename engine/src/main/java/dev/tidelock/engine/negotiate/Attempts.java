@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  */
 final class Attempts {
     private final View view;
+    private final AbsentRivals absentRivals;
 
     /** Out of the search, and no reason either. */
     private final BitSet withheld = new BitSet();
@@ -45,7 +46,8 @@ final class Attempts {
     private boolean lastWasOwn;
     private boolean hasFiredOwn;
 
-    Attempts(View view) {
+    Attempts(View view, AbsentRivals absentRivals) {
+        this.absentRivals = absentRivals;
         this.view = view;
     }
 
@@ -132,7 +134,7 @@ final class Attempts {
 
     /** Whether every step whose ends are held here is to fire. */
     boolean isUncontested() {
-        return !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle();
+        return !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle() && absentRivals.isEmpty();
     }
 
     /** Returns whether the step is to fire now. If not, the search will not find it again until there is news. */
@@ -151,7 +153,12 @@ final class Attempts {
             leave(step);
             return false;
         }
-        int[] outOfTurn = view.waits.rotation.outOfTurn(step).toArray();
+        int[] outOfTurn = IntStream.concat(
+                        view.waits.rotation.outOfTurn(step),
+                        IntStream.range(0, step.uses())
+                                .filter(use -> absentRivals.goBefore(view, step, use))
+                                .map(step::end))
+                .toArray();
         awaitsTurn |= outOfTurn.length > 0;
         int[] taken = outOfTurn.length > 0
                 ? outOfTurn

@@ -85,6 +85,7 @@ final class Introductions {
 
     private boolean hasHeardAll() {
         return negotiation.tree.neighbours().stream().allMatch(this::isPlaced)
+                && !negotiation.absentRivals.awaitsRepeatToOffer()
                 && negotiation.subtree.pieces().stream()
                         .filter(piece -> !piece.isOwn())
                         .flatMap(piece -> piece.ends.stream())

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,14 @@ final class Lender {
 
     void noteNewPath() {
         unreviewed.addAll(region.own.offeredEnds());
+    }
+
+    /** The ends that a fragment holds, has asked for or watches. */
+    Set<LiveEnd> wantedBy(int borrower) {
+        return region.own.offeredEnds().stream()
+                .filter(end -> end.holder == borrower
+                        || interests.getOrDefault(end, Map.of()).containsKey(borrower))
+                .collect(Collectors.toSet());
     }
 
     /** The end may have got what a fragment watches for. */

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * they are back, silent, or overdue.
  */
 final class LostFragments {
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long WISHES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Negotiation negotiation;

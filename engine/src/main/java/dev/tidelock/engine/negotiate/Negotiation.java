@@ -13,7 +13,9 @@ import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class Negotiation {
     final Lender lender;
     final Borrower borrower;
     final Introductions introductions;
+    final AbsentRivals absentRivals;
     final FarQuestions farQuestions;
     final UndecidedTakes undecidedTakes = new UndecidedTakes(this);
     private final Closings closings;
@@ -44,6 +47,7 @@ public final class Negotiation {
         this.lender = new Lender(this);
         this.borrower = new Borrower(this);
         this.introductions = new Introductions(this);
+        this.absentRivals = new AbsentRivals(this);
         this.farQuestions = new FarQuestions(this);
         this.closings = new Closings(this);
         this.planner = new Planner(region, commit.coordinator);
@@ -59,6 +63,7 @@ public final class Negotiation {
     /** The subtree has other fragments than before, or other routes to them. */
     void notePieces(Set<Piece> before) {
         if (view != null) {
+            absentRivals.notePieces(view);
             view.discard();
             view = null;
         }
@@ -67,7 +72,8 @@ public final class Negotiation {
         region.schedule();
     }
 
-    void noteNewPath() {
+    void noteNewPath(List<Integer> before) {
+        absentRivals.noteNewPath(before);
         lender.noteNewPath();
         closings.noteNewPath();
         // A round that blocks or unsettles the other end of a buffer may have gone out of reach.
@@ -96,7 +102,15 @@ public final class Negotiation {
         region.schedule();
     }
 
+    /** See {@link Region#expectRepeat}. */
+    public void expectRepeat(LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {
+        absentRivals.expectRepeat(port, since, isExpected);
+    }
+
     public void plan() {
+        if (absentRivals.review() && view != null) {
+            view.attempts.reconsider();
+        }
         introductions.proceed();
         lender.review();
         if (introductions.areOver() || !region.part.isRunning()) {
@@ -223,8 +237,16 @@ public final class Negotiation {
         }
     }
 
+    /** This fragment's votes are about to pause, though nothing has failed. */
+    public void announceHandover() {
+        offers.reportHandover(region.own.shard());
+    }
+
     public void lose(int neighbour) {
         tree.lose(neighbour);
+        if (!absentRivals.isEmpty()) {
+            region.schedule();
+        }
         introductions.noteNews();
     }
 

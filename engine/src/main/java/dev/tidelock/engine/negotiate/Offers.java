@@ -8,6 +8,7 @@ import dev.tidelock.engine.link.Urgency;
 import dev.tidelock.engine.link.Windows;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.store.Stage;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.model.End;
@@ -45,6 +46,7 @@ final class Offers {
     private final Shortcuts shortcuts;
     private final Deque<LiveEnd> unreported = new ArrayDeque<>(0);
     private final List<Integer> withdrawn = new ArrayList<>(0);
+    private final List<Integer> handingOver = new ArrayList<>(0);
 
     /** Lanes with items for which the offer or the link had no room. */
     private final Set<Lane> cutShort = new LinkedHashSet<>(0);
@@ -84,6 +86,11 @@ final class Offers {
         send.schedule();
     }
 
+    void reportHandover(int shard) {
+        handingOver.add(shard);
+        send.schedule();
+    }
+
     void withdraw(Piece piece) {
         if (piece.offered) {
             piece.offered = false;
@@ -116,9 +123,11 @@ final class Offers {
         }
         negotiation.lender.review();
         int parent = negotiation.tree.parent();
-        Messages.Offer.Builder offer =
-                Messages.Offer.newBuilder().setComplete(complete).addAllWithdrawnShards(withdrawn);
-        urgency = complete || !withdrawn.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
+        Messages.Offer.Builder offer = Messages.Offer.newBuilder()
+                .setComplete(complete)
+                .addAllWithdrawnShards(withdrawn)
+                .addAllHandingOver(handingOver);
+        urgency = complete || !withdrawn.isEmpty() || !handingOver.isEmpty() ? Urgency.NOW : Urgency.EVENTUALLY;
         offerBytes = 0;
         linkHasRoom = hasRoomOnLink(parent)
                 && negotiation.tree.higherNeighbours().stream().allMatch(this::hasRoomOnLink);
@@ -130,7 +139,8 @@ final class Offers {
                 reportWhole(piece);
             }
         }
-        while (!unreported.isEmpty() && hasRoom()) {
+        // The requests of a part that has moved away are not gone. They follow it.
+        while (!unreported.isEmpty() && hasRoom() && region.part.store.stage() != Stage.LEFT) {
             LiveEnd end = unreported.remove();
             if (end.piece.offered) {
                 offer.addEnds(describe(end));
@@ -140,6 +150,7 @@ final class Offers {
             end.unreported = false;
         }
         withdrawn.clear();
+        handingOver.clear();
         complete = false;
         if (parent != Tree.NO_PARENT && !offer.build().equals(Messages.Offer.getDefaultInstance())) {
             negotiation.tree.tell();

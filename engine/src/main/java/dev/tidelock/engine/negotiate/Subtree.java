@@ -83,7 +83,19 @@ final class Subtree {
                 }
             }
         }
+        for (int shard : offer.getHandingOverList()) {
+            if (offered.containsKey(shard)) {
+                expectHandover(shard);
+            }
+        }
         region.part.noteActivity();
+    }
+
+    private void expectHandover(int shard) {
+        pieces().stream()
+                .filter(piece -> piece.route.contains(shard))
+                .forEach(piece -> piece.votes.expectHandover(region.context.nowNanos));
+        negotiation.offers.reportHandover(shard);
     }
 
     void forget(int neighbour) {

@@ -129,12 +129,13 @@ final class Tree {
         bestPath.add(shard);
         if (!bestPath.equals(path)) {
             boolean newParent = parentIn(bestPath) != parent();
+            List<Integer> oldPath = path;
             path = bestPath;
             rootRank = best.map(Messages.Standing::getRootRank).orElse(ownRank);
             neighbours.forEach(this::greet);
             negotiation.commit.noteNewWay();
             negotiation.offers.noteNewPath();
-            negotiation.noteNewPath();
+            negotiation.noteNewPath(oldPath);
             if (newParent) {
                 region.context.count(Counter.TREE_CHANGES);
                 negotiation.offers.restart();

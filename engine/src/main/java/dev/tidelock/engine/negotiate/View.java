@@ -55,7 +55,7 @@ final class View implements Ends {
                 .toList();
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
-        this.attempts = new Attempts(this);
+        this.attempts = new Attempts(this, negotiation.absentRivals);
         this.survey = new Survey(negotiation, this);
         this.waits = new Waits(region, this);
     }

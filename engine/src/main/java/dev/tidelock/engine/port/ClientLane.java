@@ -464,6 +464,7 @@ public final class ClientLane extends Lane {
         inherited = 0;
         timeouts.noteFailedRound();
         super.rewind();
+        place.notePresence();
         sweep.schedule();
     }
 

@@ -19,6 +19,17 @@ final class Place {
     /** An unsaved request's place is logged once it has been first for so long, so that a client in full flow writes none. */
     private static final long LOG_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A client needs so long to find a new leader, and as long again as the outage has lasted. */
+    private static final long RETURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long LONGEST_RETURN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A step must have its answer so long after a failure. */
+    private static final long FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The part of that time in which a repeat may be waited for. */
+    private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
+
     private static final long NO_SEQ = 0;
 
     private final ClientLane lane;
@@ -32,6 +43,9 @@ final class Place {
     /** The place that the first request had before it was away, or under an earlier leader or deployment. */
     private Effect.@Nullable Since restored;
 
+    /** Whether younger requests wait for the one that is away. */
+    private boolean expected;
+
     private long timedSeq = NO_SEQ;
 
     Place(ClientLane lane) {
@@ -44,6 +58,31 @@ final class Place {
         restored = logged();
         notePresence();
         save();
+        Effect.Since place = logged();
+        if (absence != null && place != null && lane.port.mayHaveRivals()) {
+            expected = true;
+            lane.port.region.expectRepeat(lane.port, () -> clock().ticketOf(place.timeNanos()), () -> expected);
+            long openedNanos = context().nowNanos;
+            // The outage is known only by the first turn.
+            context().timers.after(0, () -> {
+                long outageNanos = openedNanos - context().savedBy(openedNanos);
+                context().timers.after(patienceNanos(outageNanos), this::stopExpecting);
+            });
+        }
+    }
+
+    /** After an outage that has outlasted the promise on failovers, haste cannot keep that any more. */
+    private static long patienceNanos(long outageNanos) {
+        return outageNanos < FAILOVER_NANOS
+                ? Math.clamp(SPARE_NANOS - outageNanos, 0, RETURN_NANOS + Math.max(0, outageNanos))
+                : LONGEST_RETURN_NANOS;
+    }
+
+    private void stopExpecting() {
+        if (expected) {
+            expected = false;
+            lane.port.region.schedule();
+        }
     }
 
     /** Whether it is kept for a repeat. A client that has settled nothing is forgotten with it. */
@@ -53,7 +92,7 @@ final class Place {
 
     /** The first request may have come or gone. */
     void notePresence() {
-        boolean away = lane.arrived() == 0 && logged() != null && !isSaved() && isInService();
+        boolean away = logged() != null && !isAsked() && !isSaved() && isInService();
         if (away && absence == null) {
             absence = new Absence(context(), this::lapse);
         } else if (!away && absence != null) {
@@ -85,6 +124,7 @@ final class Place {
     }
 
     private void endAbsence() {
+        stopExpecting();
         if (absence != null) {
             absence.cancel();
             absence = null;
@@ -160,6 +200,11 @@ final class Place {
 
     private Effect.@Nullable Since logged() {
         return lane.ledger.savedPlace().orElse(null);
+    }
+
+    /** A round of an earlier leader may hold a request that nobody has repeated yet. */
+    private boolean isAsked() {
+        return lane.arrived() > 0 && !lane.waiting.sessions(lane.position()).isEmpty();
     }
 
     private boolean isInService() {

@@ -238,6 +238,10 @@ final class AssembledPart {
                                         && mayAnswer.test(live.partLocations.shardOf(neighbour))));
     }
 
+    void announceHandover() {
+        cutRegions().forEach(region -> region.negotiation().announceHandover());
+    }
+
     void lose(int neighbour) {
         cutRegions().forEach(region -> region.negotiation().lose(neighbour));
     }

@@ -13,7 +13,9 @@ import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +138,11 @@ final class AssembledRegion extends Region implements Topology {
     @Override
     public List<Integer> path() {
         return negotiation().path();
+    }
+
+    @Override
+    public void expectRepeat(LiveEnd port, LongSupplier since, BooleanSupplier isExpected) {
+        negotiation().expectRepeat(port, since, isExpected);
     }
 
     @Override

@@ -146,6 +146,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     void expectRedirects() {
+        forEach(alive(), AssembledPart::announceHandover);
         forEach(alive(), AssembledPart::expectRedirects);
     }
 
@@ -282,6 +283,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public void seal(long deployment) {
         AssembledPart part = requireNonNull(parts.get(deployment));
+        part.announceHandover();
         part.enter(Stage.LEFT);
         letGo(part);
     }
