@@ -17,6 +17,26 @@ The stopped clock had one merit: no lease or group ran out while requests could 
 
 **Failed attempt.** At first each handover still lost 16 ms, since a record for which nobody waits lingers. A tick's record now goes at once.
 
-**Still open.** A handover loses the time of one commit. A move, or a change that puts the buffer on another shard, loses its pause. All but a message's way of that could be saved, if the old part sent its present time with its contents.
+**Test.** `UpkeepTest`.
 
-**Test.** `UpkeepTest`. `norDoChangesOfShard` is expected to fail.
+## Other shards, and many handovers
+
+That left two losses, which still added up.
+
+**Another shard** lost the whole pause. It now counts from when the latest time reached it. In a move, that is the tally of the seal. In a change, the old part puts its present time before its contents.
+The logged tally follows and replaces it, so the heir knows when the pause began, and gives leases that time back. An heir of 0.4.0 just applies both.
+
+**Each handover** lost a commit, since a copy hears a time that much after it was true. A copy now keeps the readings after which it saw the clock fall behind its own (`ClockReadings`).
+As leader, it shortens each delay, lease and wait of a `join` by what was lost after that began.
+
+| Rejected on paper | Why |
+|---|---|
+| Let the clock catch up | An item that came after a loss would be early by it. |
+| Add half a round trip | Delays need not be the same both ways, so that can be early too. |
+| Send only the present time | A lease could run out in the pause, in which no result can get in. |
+
+## What remains
+
+A server knows only that a time had been reached when the news came. So a timer is late by one message's way for each change of shard, and by one commit after any number of handovers.
+A copy that has restarted, or whose part has been changed, cannot make up for earlier handovers. The pause before a job's retry is not made up for, since its row lacks when it began.
+`UpkeepTest.whichIsNeverTooMuch` is expected to fail.

@@ -10,6 +10,7 @@ import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.store.PartStore;
 import dev.tidelock.engine.store.RecordReader;
 import dev.tidelock.engine.store.Stage;
+import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Part;
@@ -24,13 +25,15 @@ import java.util.function.Consumer;
 public final class Arrivals {
     private record Progress(long attempt, int next) {}
 
+    private final Context context;
     private final Journal journal;
     private final Consumer<PartStore> start;
     private final Map<Long, PartStore> filling = new HashMap<>();
     private final Map<Long, Progress> progress = new HashMap<>();
 
-    public Arrivals(Journal journal, Consumer<PartStore> start) {
-        this.journal = journal;
+    public Arrivals(Context context, Consumer<PartStore> start) {
+        this.context = context;
+        this.journal = context.journal;
         this.start = start;
     }
 
@@ -57,7 +60,7 @@ public final class Arrivals {
             filling.put(deployment, begin(requireNonNull(delivery.part()), delivery.partJson()));
         }
         PartStore part = requireNonNull(filling.get(deployment));
-        Consumer<Effect> write = clients ? effect -> updateClient(part, effect) : effect -> journal.write(part, effect);
+        Consumer<Effect> write = clients ? effect -> updateClient(part, effect) : effect -> fill(part, effect);
         delivery.pieces().forEach(piece -> RecordReader.readInto(part::resolve, piece, write));
         Stage stage = switch (delivery.portion()) {
             case ALL -> delivery.last() ? Stage.RUNNING : Stage.FILLING;
@@ -97,6 +100,14 @@ public final class Arrivals {
         PartStore part = filling.remove(deployment);
         if (part != null) {
             journal.write(part, new Effect.Remove());
+        }
+    }
+
+    private void fill(PartStore part, Effect effect) {
+        journal.write(part, effect);
+        if (effect instanceof Effect.Tally tally) {
+            // The time is known only in a turn.
+            context.timers.after(0, () -> part.noteReceived(tally, context.nowNanos));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.deploy;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Portion;
@@ -135,6 +136,22 @@ public final class Stocks {
             }
         }
         return new Packing(runs.values().stream().map(Iterables::concat).toList());
+    }
+
+    /** A shipment that begins with those effects. */
+    public static Shipment prefix(List<Effect> effects, Shipment rest) {
+        Shipment first = new Packing(List.of(effects));
+        return new Shipment() {
+            @Override
+            public boolean hasMore() {
+                return first.hasMore() || rest.hasMore();
+            }
+
+            @Override
+            public ByteString next(int bytes) {
+                return (first.hasMore() ? first : rest).next(bytes);
+            }
+        };
     }
 
     /** All that the ports hold, in the form in which a part with no ends keeps it. */

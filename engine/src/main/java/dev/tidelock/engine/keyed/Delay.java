@@ -115,8 +115,9 @@ final class Delay implements Kind {
         long dueNanos = NEVER;
         for (Value stored; nextMark < marks.items.end() && (stored = marks.nearFront(nextMark)) != null; nextMark++) {
             Mark mark = Mark.of(stored);
-            if (mark.timeNanos() + waitNanos > table.nowNanos()) {
-                dueNanos = mark.timeNanos() + waitNanos;
+            long endNanos = table.dueNanos(mark.timeNanos(), mark.timeNanos() + waitNanos);
+            if (endNanos > table.nowNanos()) {
+                dueNanos = endNanos;
                 break;
             }
             for (Value item;

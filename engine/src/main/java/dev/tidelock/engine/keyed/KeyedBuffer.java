@@ -11,6 +11,7 @@ import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.store.ClockReadings;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.KeyedStore;
@@ -120,6 +121,11 @@ public final class KeyedBuffer extends Region {
                 new Effect.Tally(face, own.timeNanos(), own.surplus(), own.cursor()), table.loggedAtNanos());
     }
 
+    /** Tells an heir on another shard the time. The logged tally must follow it, since that says when the pause began. */
+    public Effect.Tally presentTally(int face) {
+        return new Effect.Tally(face, table.nowNanos(), 0, 0);
+    }
+
     /** Before the first run: goes on with the other's clock, if it is the other's heir. */
     public void succeed(KeyedBuffer other) {
         if (other.bequest != null && other.bequest.tally.equals(store.tally())) {
@@ -129,10 +135,12 @@ public final class KeyedBuffer extends Region {
 
     /** Before the first run: counts the time since this copy heard the clock, apart from an outage that was longer than a tick. */
     public void noteVacancy(long sinceNanos) {
-        if (part.isRunning() && store.heardNanos.isPresent()) {
+        List<ClockReadings.Reading> heard = store.heard.all();
+        if (part.isRunning() && !heard.isEmpty()) {
             long vacantNanos = context.nowNanos - sinceNanos;
             long outageNanos = vacantNanos > TICK_NANOS ? vacantNanos : 0;
-            table.countFrom(Math.min(store.heardNanos.getAsLong() + outageNanos, context.nowNanos));
+            table.countFrom(Math.min(heard.getLast().heardNanos() + outageNanos, context.nowNanos));
+            table.makeUpFor(heard, TICK_NANOS);
         }
     }
 

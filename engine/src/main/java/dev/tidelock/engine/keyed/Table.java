@@ -1,13 +1,17 @@
 package dev.tidelock.engine.keyed;
 
 import dev.tidelock.engine.part.LivePart;
+import dev.tidelock.engine.store.ClockReadings;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
 import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Value;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** All that a {@link Kind} can read and change: its buffer's queues, rows and clock. */
 final class Table {
@@ -40,6 +44,9 @@ final class Table {
     private long stoppedNanos;
     private OptionalLong resumedNanos = OptionalLong.empty();
 
+    /** By a time, how far this copy has seen the clock fall behind since. The clock cannot catch up, or younger waits would end early. */
+    private final NavigableMap<Long, Long> arrearsNanos = new TreeMap<>();
+
     private boolean changed;
 
     /** @param wake has the kind run again */
@@ -57,7 +64,12 @@ final class Table {
     /** To be called within a turn. Between turns, where a part may be built, the engine's time is that of the last one. */
     void startClock() {
         if (clockOffsetNanos.isEmpty()) {
-            clockOffsetNanos = OptionalLong.of(store.tally().timeNanos() - reachedNanos.orElse(part.context.nowNanos));
+            long loggedNanos = store.tally().timeNanos();
+            ClockReadings.Reading received = store.received();
+            long atLatestNanos = received == null || received.timeNanos() < loggedNanos
+                    ? part.context.nowNanos
+                    : received.heardNanos() - (received.timeNanos() - loggedNanos);
+            clockOffsetNanos = OptionalLong.of(loggedNanos - reachedNanos.orElse(atLatestNanos));
         }
         if (resumedNanos.isEmpty() && part.isRunning()) {
             resumedNanos = OptionalLong.of(nowNanos());
@@ -66,6 +78,22 @@ final class Table {
 
     void countFrom(long engineNanos) {
         reachedNanos = OptionalLong.of(engineNanos);
+    }
+
+    /** Shortens each wait by what the clock has lost in its course. A longer loss than that was an outage, and stays lost. */
+    void makeUpFor(List<ClockReadings.Reading> heard, long longestNanos) {
+        long sumNanos = 0;
+        for (int index = heard.size() - 2; index >= 0; index--) {
+            long lossNanos = heard.get(index).lossNanos(heard.get(index + 1));
+            sumNanos += lossNanos > longestNanos ? 0 : lossNanos;
+            arrearsNanos.put(heard.get(index).timeNanos(), sumNanos);
+        }
+    }
+
+    /** When a wait between those times has truly lasted that long. */
+    long dueNanos(long beganNanos, long endNanos) {
+        Map.Entry<Long, Long> arrears = arrearsNanos.higherEntry(beganNanos);
+        return arrears == null ? endNanos : endNanos - arrears.getValue();
     }
 
     /** The engine's time at which the logged one was reached. */
@@ -80,7 +108,8 @@ final class Table {
     }
 
     /** When a wait for a request ends. One that a stop has interrupted gets the lost time back, unless as much is left anyway. */
-    long deadlineNanos(long beganNanos, long endNanos) {
+    long deadlineNanos(long beganNanos, long loggedEndNanos) {
+        long endNanos = dueNanos(beganNanos, loggedEndNanos);
         long resumed = resumedNanos.orElse(stoppedNanos);
         long lostNanos = beganNanos < resumed ? resumed - stoppedNanos : 0;
         return Math.min(endNanos + lostNanos, Math.max(endNanos, resumed + lostNanos));

@@ -83,7 +83,12 @@ final class Arrival {
         } else if (transfer.getAttempt() != attempt) {
             return;
         }
-        RecordReader.read(transfer.getRecord(), effect -> context.journal.write(part, effect));
+        RecordReader.read(transfer.getRecord(), effect -> {
+            context.journal.write(part, effect);
+            if (effect instanceof Effect.Tally tally) {
+                part.noteReceived(tally, context.nowNanos);
+            }
+        });
         if (transfer.getLast()) {
             context.journal.write(part, new Effect.Enter(Stage.RUNNING));
             moves.start(part);

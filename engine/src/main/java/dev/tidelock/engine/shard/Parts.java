@@ -91,7 +91,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         this.partMemory = partMemory;
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
-        arrivals = new Arrivals(context.journal, this::start);
+        arrivals = new Arrivals(context, this::start);
         parked = new ParkedSessions(context);
         moves = new Moves(context, this);
         for (PartStore part : store.parts()) {
@@ -394,13 +394,24 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = parts.get(deployment);
         Shipment shipment = part == null ? null : Stocks.export(part.store, moves, portion);
         if (part != null && shipment != null) {
+            List<Supplier<Effect>> clocks = new ArrayList<>();
             for (Move move : moves) {
                 KeyedBuffer buffer = move.kind() == End.Kind.POP ? part.keyed(move.name()) : null;
                 if (buffer != null) {
                     buffer.noteHeir(move.end());
+                    clocks.add(() -> buffer.presentTally(move.end()));
                 }
             }
-            context.afterCommit(() -> saved.accept(shipment));
+            context.afterCommit(() -> {
+                if (clocks.isEmpty() || portion != Portion.STOCK) {
+                    saved.accept(shipment);
+                } else {
+                    context.timers.after(
+                            0,
+                            () -> saved.accept(Stocks.prefix(
+                                    clocks.stream().map(Supplier::get).toList(), shipment)));
+                }
+            });
         }
         return shipment != null;
     }

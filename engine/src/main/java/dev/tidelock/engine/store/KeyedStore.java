@@ -13,11 +13,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one keyed buffer: a queue at each of its ends, a private queue, and a table of rows with a clock. Every copy applies
@@ -50,8 +50,10 @@ public final class KeyedStore {
     /** Likewise, and last the reading side of the private queue. */
     public final List<EndStore> inner;
 
-    /** When this copy got the tally, on its server's clock. It is not saved. */
-    public OptionalLong heardNanos = OptionalLong.empty();
+    public final ClockReadings heard = new ClockReadings();
+
+    /** The latest time that another shard has told this leader while it sent the buffer. It is not saved. */
+    private ClockReadings.@Nullable Reading received;
 
     private final int inputs;
     private final Deque<Integer> arrivals = new ArrayDeque<>(0);
@@ -88,6 +90,16 @@ public final class KeyedStore {
 
     public Effect.Tally tally() {
         return tally;
+    }
+
+    public ClockReadings.@Nullable Reading received() {
+        return received;
+    }
+
+    void noteReceived(ClockReadings.Reading reading) {
+        if (received == null || reading.timeNanos() > received.timeNanos()) {
+            received = reading;
+        }
     }
 
     public TableRows rows() {

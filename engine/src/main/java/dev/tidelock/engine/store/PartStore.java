@@ -118,6 +118,12 @@ public final class PartStore {
         return List.copyOf(revisions.values());
     }
 
+    /** Another shard has sent the tally, which was here by that time. */
+    public void noteReceived(Effect.Tally tally, long nowNanos) {
+        requireNonNull(ends.get(tally.end()).keyed)
+                .noteReceived(new ClockReadings.Reading(tally.timeNanos(), nowNanos));
+    }
+
     /** See {@link Effect.Time}. It is 0 if none was saved. */
     public long timeNanos() {
         return timeNanos;

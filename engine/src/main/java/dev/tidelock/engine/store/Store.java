@@ -113,7 +113,8 @@ public final class Store {
 
     /** For a tally that has just been applied. */
     public void noteHeard(Effect.Tally tally, OptionalLong nanos) {
-        requireNonNull(end(tally.end()).keyed).heardNanos = nanos;
+        ClockReadings heard = requireNonNull(end(tally.end()).keyed).heard;
+        nanos.ifPresentOrElse(at -> heard.add(new ClockReadings.Reading(tally.timeNanos(), at)), heard::clear);
     }
 
     /** A {@link #copy} that also knows when each tally was heard. */
@@ -122,7 +123,7 @@ public final class Store {
         parts.forEach((deployment, part) -> Streams.forEachPair(
                 part.keyed().stream(),
                 copy.part(deployment).keyed().stream(),
-                (own, copied) -> copied.heardNanos = own.heardNanos));
+                (own, copied) -> own.heard.all().forEach(copied.heard::add)));
         return copy;
     }
 

@@ -4,8 +4,12 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes and handovers make no timer early or late, and cost no client its time. */
 class UpkeepTest {
@@ -27,11 +31,46 @@ class UpkeepTest {
         });
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void evenIfCommitsAreSlow() {
+        assertOnTime((cluster, _) -> handOverWithSlowCommits(cluster), 20);
+    }
+
+    @Test
+    void makingUpForThemEndsNoYoungerWaitEarly() {
+        Lockstep cluster = new Lockstep("(in, out) { delay<\"3s\", 99>(in, out) }", "");
+        List<Long> dueMillis = new ArrayList<>();
+        for (int turn = 0; turn < 7; turn++) {
+            cluster.open("in", "writer " + turn).put(item(turn));
+            dueMillis.add(cluster.millis() + 3000);
+            cluster.run(370);
+            handOverWithSlowCommits(cluster);
+        }
+        cluster.host(0).saveMillis = 0;
+        Service out = cluster.open("out");
+        out.takeAll(dueMillis.size());
+        for (long millis : dueMillis) {
+            cluster.run(millis - cluster.millis());
+            assertThat(out.taken).isEmpty();
+            cluster.runUntil(50, () -> !out.taken.isEmpty());
+            out.taken.clear();
+        }
+    }
+
     @Test
     void norDoChangesOfShard() {
-        assertThatThrownBy(() -> assertOnTime(
-                        (cluster, turn) -> change(cluster, DELAY, "in=%1$d out=%1$d".formatted(1 - turn % 2), 300)))
+        assertOnTime((cluster, turn) -> change(cluster, DELAY, "in=%1$d out=%1$d".formatted(1 - turn % 2), 300));
+    }
+
+    @Test
+    void aMoveLosesOnlyTheWayOfOneMessage() {
+        assertOnTime((cluster, turn) -> moveOnce(cluster, turn, 20));
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void whichIsNeverTooMuch() {
+        assertThatThrownBy(() -> assertOnTime((cluster, turn) -> moveOnce(cluster, turn, 160)))
                 .isInstanceOf(AssertionError.class);
     }
 
@@ -50,14 +89,15 @@ class UpkeepTest {
         assertThat(out.hears()).containsExactly("1 completed");
     }
 
-    @Test
-    void aLongChangeEndsNoLease() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=1 work=1 result=1 out=1 failed=1"})
+    void aLongChangeEndsNoLease(String placement) {
         String jobs = "(in, work, result, out, failed) { jobs<\"\", \"1s\", 1, 9>(in, work, result, out, failed) }";
         Lockstep cluster = new Lockstep(jobs, "");
         cluster.open("in").put(item(1));
         cluster.open("work").take();
         cluster.run(100);
-        change(cluster, jobs, "", 3000);
+        change(cluster, jobs, placement, 3000);
         Service failed = cluster.open("failed");
         failed.take();
         cluster.run(850);
@@ -73,14 +113,39 @@ class UpkeepTest {
         change.finish();
     }
 
+    private static void handOverWithSlowCommits(Lockstep cluster) {
+        cluster.elect(0);
+        cluster.host(0).engine.noteVacancy(cluster.host(0).nowNanos());
+        cluster.host(0).saveMillis = 20;
+    }
+
+    private static void moveOnce(Lockstep cluster, int turn, int roundTripMillis) {
+        if (turn == 0) {
+            var _ = cluster.addShard(1);
+            cluster.spread(roundTripMillis);
+            cluster.host(0).saveMillis = 100;
+            List<Boolean> arrived = new ArrayList<>();
+            cluster.move(1, arrived::add);
+            cluster.run(2000);
+            assertThat(arrived).containsExactly(true);
+            cluster.movePorts(1);
+        }
+    }
+
     private static void assertOnTime(ObjIntConsumer<Lockstep> upkeep) {
+        assertOnTime(upkeep, 0);
+    }
+
+    private static void assertOnTime(ObjIntConsumer<Lockstep> upkeep, int saveMillis) {
         Lockstep cluster = new Lockstep(DELAY, "");
+        cluster.host(0).saveMillis = saveMillis;
         cluster.open("in").put(item(1));
         long dueMillis = cluster.millis() + 10_000;
         for (int turn = 0; turn < 10; turn++) {
             cluster.run(370);
             upkeep.accept(cluster, turn);
         }
+        cluster.hostOf("out").saveMillis = 0;
         Service out = cluster.open("out");
         out.take();
         cluster.run(dueMillis - cluster.millis());
