@@ -48,9 +48,10 @@ A wrong guess was that the place would simply be there. A client that has settle
 |---|---|
 | A request is passed while a failure leaves its shard with no leader, or its vote is late. | Promise 5: a part that is out of reach costs others only the time to notice that. |
 | So is one whose client [takes too long](absent-rivals.md) to repeat it. | No server can tell a slow client from one that has died. |
+| So is one at another shard, if an election leaves less of the 2 s than the two round trips that it takes to hear of it. | Waiting would break the promise on failovers instead. |
 | A request that came in the 0.1 s before a failure, or during the outage, goes behind all whose places were logged. Among its like it goes by its stated age, and over HTTP by the arrival of its repeat. Requests that reach shards which have restarted and are out of touch have no order. | Only the log outlives a leader, and shards share no clock. |
 
-`RepeatOrderTest` has a case for each.
+`RepeatOrderTest` or `OrderTest` has a case for each.
 
 ## Ages leave out their way
 

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -241,6 +242,14 @@ class OrderTest {
     @ValueSource(ints = {0, 900, 1500, 2500, 10_000})
     void whichIsEnoughToHearOfAnOlderWriter(int vacantMillis) {
         assertThat(firstServedAfter(vacantMillis)).containsExactly(item(1));
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void evenIfTheElectionLeavesNoRoundTrip() {
+        List<Value> taken = firstServedAfter(1750);
+
+        assertThatThrownBy(() -> assertThat(taken).containsExactly(item(1))).isInstanceOf(AssertionError.class);
     }
 
     private static List<Value> firstServedAfter(int vacantMillis) {
