@@ -110,8 +110,13 @@ public final class Decision {
             }
             case SPOUT -> attempt == 0 ? 0 : Circuit.NONE;
             case ROUTER -> nextWire(attempt);
-            default -> attempt <= Colouring.LOSE ? attempt : Circuit.NONE;
+            default -> attempt <= Colouring.LOSE ? passOrLose(attempt) : Circuit.NONE;
         };
+    }
+
+    private int passOrLose(int attempt) {
+        boolean losesFirst = flow.dropsFirst && firstWire == Circuit.NONE && circuit.kind[atom] != Kind.TRANSFORMER;
+        return losesFirst == (attempt == 0) ? Colouring.LOSE : Colouring.PASS;
     }
 
     private int nextRule() {

@@ -49,6 +49,9 @@ final class Flow {
     /** A filter that must drop, or none. */
     int droppingFilter = Circuit.NONE;
 
+    /** Whether a lossy or filter that has the choice drops its item, unless that is needed. */
+    boolean dropsFirst;
+
     /** The node at which the last conflict arose. */
     int conflictNode = Circuit.NONE;
 
@@ -115,6 +118,7 @@ final class Flow {
         blamelessError = null;
         forcedLossy = Circuit.NONE;
         droppingFilter = Circuit.NONE;
+        dropsFirst = false;
         spread = 0;
         conflicted = false;
     }

@@ -25,8 +25,12 @@ public final class Prospects {
     /** A question ends after so many candidates that could not fire. */
     private static final int MOST_UNFIT = 64;
 
-    /** It crosses the border if it has flow on a cut wire of the first fragment. */
-    public record Candidate(List<Integer> ends, boolean crossesBorder) {}
+    /**
+     * It crosses the border if it has flow on a cut wire of the first fragment.
+     *
+     * @param guessedSources those of its ends that are only supposed, and whose items matter to it
+     */
+    public record Candidate(List<Integer> ends, boolean crossesBorder, List<Integer> guessedSources) {}
 
     /** What a search with no shortcut says of the request at an end. Only the first two prove that it has no step. */
     public sealed interface Chance {
@@ -90,6 +94,12 @@ public final class Prospects {
     /** The first wanted candidate through an end or a gate, whatever its rivals. It may throw {@link Patience.RanOut}. */
     public Optional<Candidate> candidate(int through, Predicate<Candidate> wanted) {
         return find(through, null, wanted);
+    }
+
+    /** A candidate in which each lossy, and each filter of a supposed item, drops what the end can do without. */
+    public Optional<Candidate> leanCandidate(int end) {
+        search.flow.dropsFirst = true;
+        return candidate(end, _ -> true);
     }
 
     /** As {@link #candidate}, but none that a rival may rule out. No rival has a request that is only supposed. */
@@ -250,7 +260,11 @@ public final class Prospects {
                 ends.addAll(Ints.asList(circuit.rules(atom).rows[colouring.mode[atom]].cells));
             }
         }
-        return new Candidate(List.copyOf(ends), crossesBorder);
+        List<Integer> guessed = ends.stream()
+                .filter(end ->
+                        circuit.kind[end] == Kind.SOURCE && colouring.inspected[end] && !supposition.actual.ready(end))
+                .toList();
+        return new Candidate(List.copyOf(ends), crossesBorder, guessed);
     }
 
     /** As a view, it has all the supposed ends. As ends, for the judge, it has only those that the candidate uses. */

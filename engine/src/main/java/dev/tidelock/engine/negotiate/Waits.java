@@ -183,6 +183,7 @@ final class Waits {
     private final Region region;
     private final Context context;
     private final View view;
+    private final Sightings sightings;
     private final Chore review;
     private final long patienceNanos;
     private final long mostPatienceNanos;
@@ -211,6 +212,7 @@ final class Waits {
         this.region = region;
         this.context = region.context;
         this.view = view;
+        this.sightings = new Sightings(view, this::passedSince);
         this.rotation = new Rotation(view, context, this::planAfresh);
         this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
                 region.part.store.part().settings().patienceMs());
@@ -317,6 +319,7 @@ final class Waits {
                     .filter(this::isDue)
                     .toList());
         }
+        sightings.next(ENDS_EXAMINED_AT_A_TIME).filter(this::isDue).ifPresent(this::examineBesideItem);
         if (!waits.isEmpty()) {
             waits.values().stream().distinct().toList().forEach(Wait::proceed);
         }
@@ -383,6 +386,14 @@ final class Waits {
         }
     }
 
+    private void examineBesideItem(Lane lane) {
+        try {
+            stepFor(lane, new WorkLimit(view)).ifPresent(step -> begin(lane, step.ends()));
+        } catch (Patience.RanOut _) {
+            sightings.supposeSuited(lane);
+        }
+    }
+
     private boolean isDue(Lane lane) {
         LiveEnd end = lane.end;
         Pause pause = pauses.get(end);
@@ -411,8 +422,8 @@ final class Waits {
         return view.scope
                 .prospects()
                 .given(new Outlook(view), endsThatPassed(lane), limit)
-                .candidate(lane.end.viewIndex, _ -> true)
-                .filter(step -> isWorthWait(lane, step));
+                .leanCandidate(lane.end.viewIndex)
+                .filter(step -> sightings.confirm(lane, step) && isWorthWait(lane, step));
     }
 
     /** For items that cost too much to judge in a turn. Any items are supposed, and the steps that they might take get a wait in turn. */
