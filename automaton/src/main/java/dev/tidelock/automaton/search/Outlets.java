@@ -78,13 +78,20 @@ final class Outlets {
         return wire;
     }
 
-    /** Adds the router's outputs that may not be blocked, other than {@code except}. */
+    /** Adds the router's outputs that may not be blocked, other than {@code except}, and brings their order up to date. */
     void addOthers(int router, int except, IntList wires) {
+        int kept = wires.size();
         for (int i = 0; i < queues.size(router); i++) {
-            if (queues.get(router, i) != except) {
-                wires.add(queues.get(router, i));
+            wires.add(queues.get(router, i));
+        }
+        for (int i = kept; i < wires.size(); i++) {
+            int wire = wires.get(i);
+            refresh(wire);
+            if (wire != except && queues.queueOf(wire) != Queues.NONE) {
+                wires.set(kept++, wire);
             }
         }
+        wires.truncate(kept);
     }
 
     boolean hasSinks(int wire) {

@@ -109,6 +109,21 @@ class AutomatonTest {
     }
 
     @Test
+    void anOutputThatIsTriedSecondCountsWithItsPresentAge() {
+        Rig desk = new Rig().add(ROUTER, "a", "any m0 n");
+        for (int i = 0; i < 100; i++) {
+            desk.add(new Primitive.Filter("value > 0"), "m" + i, "m" + (i + 1));
+        }
+        desk.add(SYNC, "m100", "far");
+        desk.add(new Primitive.Filter("value < 100"), "n", "small");
+        desk.add(new Primitive.Filter("value >= 100"), "n", "large");
+        desk.ports("a", "any far small large").request("small far any");
+        assertThat(desk.put("a", "100").fire()).isEqualTo("a far=100");
+        desk.request("far");
+        assertThat(desk.put("a", "200").fire()).isEqualTo("a any=200");
+    }
+
+    @Test
     void aStepReliesOnAnUnstableEndOnlyIfItMust() {
         rig.add(LOSSY, "a", "m").add(SYNC, "m", "b").add(SYNC, "m", "c").ports("a", "b c");
         rig.unstable.add("b");
