@@ -194,13 +194,13 @@ public final class Search {
                 }
                 continue;
             }
+            int atom = colouring.openChoice();
+            if (atom != Circuit.NONE && backjumps >= BACKJUMPS_WITHOUT_MATCHING && turnsBackFromCrowd()) {
+                continue;
+            }
             int need = colouring.openNeed();
             if (need != Circuit.NONE) {
                 meet(need);
-                continue;
-            }
-            int atom = colouring.openChoice();
-            if (atom != Circuit.NONE && backjumps >= BACKJUMPS_WITHOUT_MATCHING && turnsBackFromCrowd()) {
                 continue;
             }
             if (atom == Circuit.NONE && decidesOptions) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Prospects;
+import dev.tidelock.automaton.search.Search;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Custody;
@@ -298,6 +299,9 @@ final class Closings {
         Prospects.Chance chance = request.isCostly
                 ? answerAside(view, request, index, question)
                 : question.answer(view.scope.prospects(), limit);
+        if (chance instanceof Prospects.Chance.Undecided && !view.attempts.isAttempted(port.viewIndex)) {
+            negotiation.undecidedTakes.refuse(lane, index, Search.PAST_LIMIT);
+        }
         if (!(chance instanceof Prospects.Chance.NoCandidate)) {
             for (LiveEnd end : view.bufferEnds) {
                 // All are asked at once, or each of a merger's would take a round trip of its own.
@@ -311,8 +315,9 @@ final class Closings {
             case Prospects.Chance.Found(Prospects.Candidate step) ->
                 index == lane.cursor && isPassedOver(view, request, step, question);
             case Prospects.Chance.Undecided _ -> false;
+            case null -> false;
         };
-        if (!hasNone && !(chance instanceof Prospects.Chance.Undecided)) {
+        if (!hasNone && chance != null) {
             view.waits.giveWay(
                     chance instanceof Prospects.Chance.Found(Prospects.Candidate step)
                             ? step.ends()
@@ -342,8 +347,8 @@ final class Closings {
         return awaitsItems(end) || isWorthWaitingFor(end, request);
     }
 
-    /** Undecided until another thread has answered. What it saw was there after the timeout, so its word stands however late it comes. */
-    private Prospects.Chance answerAside(View view, Closing request, long index, Question question) {
+    /** Null until another thread has answered. What it saw was there after the timeout, so its word stands however late it comes. */
+    private Prospects.@Nullable Chance answerAside(View view, Closing request, long index, Question question) {
         Answer answer = request.answer;
         request.answer = null;
         LiveEnd port = view.end(question.port());
@@ -367,7 +372,7 @@ final class Closings {
             });
             aside.start(region);
         }
-        return new Prospects.Chance.Undecided();
+        return null;
     }
 
     private boolean isRoot() {

@@ -14,16 +14,24 @@ final class UndecidedTakes {
 
     void refuseFirstAt(LiveEnd port, String cause) {
         Lane lane = port.first();
-        if (lane != null && port.piece.isOwn()) {
-            lane.refuse(lane.cursor, cause);
-        } else if (lane != null) {
+        if (lane != null) {
+            refuse(lane, lane.cursor, cause);
+        }
+    }
+
+    /** This also serves a put that has timed out, and whose verdict is past the limit. */
+    void refuse(Lane lane, long index, String cause) {
+        LiveEnd port = lane.end;
+        if (port.piece.isOwn()) {
+            lane.refuse(index, cause);
+        } else {
             negotiation.forward(Messages.Loans.newBuilder()
                     .addAllRoute(port.piece.route)
                     .addUndecided(Messages.Loans.Verdict.newBuilder()
                             .setEnd(port.index)
                             .setLane(lane.id)
                             .setCause(cause)
-                            .setLimit(lane.cursor + 1))
+                            .setLimit(index + 1))
                     .build());
         }
     }

@@ -45,6 +45,22 @@ class SearchLimitTest {
         assertThat(last.taken).containsExactly(item(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"(in, w[1..20]) { %s(in, m) for i = 1..20 { sync(m, t[i]) xrouter(t[i], w[1..20]) } }", GANG})
+    void aTimedTakeGetsItsVerdictAcrossACut(String definition) {
+        Lockstep cluster = new Lockstep(definition.formatted("sync"), "in=0 m=1 t[*]=1 w[*]=1");
+        staff(cluster);
+        cluster.open("in").put(item(1));
+        Service timed = cluster.open("w[1]", "timed");
+        cluster.run(50);
+
+        timed.poll(10);
+        cluster.run(200);
+
+        assertThat(timed.hears()).containsExactly("1 refused");
+    }
+
     private static List<Service> staff(Lockstep cluster) {
         List<Service> workers = IntStream.rangeClosed(1, 19)
                 .mapToObj(number -> cluster.open("w[" + number + "]"))
