@@ -19,6 +19,7 @@ final class Bearers {
 
     private final Context context;
     private final Set<Use> uses = new LinkedHashSet<>(0);
+    private final Set<Use> doubted = new LinkedHashSet<>(0);
     private final Chore checkNow;
     private final Chore checkLater;
 
@@ -37,19 +38,29 @@ final class Bearers {
         }
     }
 
+    /**
+     * A stream may have repeated the request with another token, of which release 0.4.0 logs nothing. So its client is awaited
+     * after a revocation too.
+     */
+    void doubt(ClientLane lane, Bearer bearer) {
+        doubted.add(new Use(lane, bearer));
+    }
+
     private void check() {
         uses.removeIf(use -> use.lane().waiting.count() == 0 || !use.lane().part.isOpen());
         long nowMillis = context.host.epochMillis(context.nowNanos);
         for (Use use : List.copyOf(uses)) {
-            if (context.host.door().isRevoked(use.bearer().id())) {
-                var _ = withdraw(use, "was revoked");
-            } else if (nowMillis >= use.bearer().expiresMillis()) {
-                long lastSeq = withdraw(use, "expired");
-                if (lastSeq > 0 && !use.lane().hasStream()) {
+            boolean revoked = context.host.door().isRevoked(use.bearer().id());
+            if (revoked || nowMillis >= use.bearer().expiresMillis()) {
+                long lastSeq = withdraw(use, revoked ? "was revoked" : "expired");
+                if (lastSeq > 0
+                        && (!revoked || doubted.contains(use))
+                        && !use.lane().hasStream()) {
                     use.lane().port.awaited.await(use.lane(), lastSeq);
                 }
             }
         }
+        doubted.retainAll(uses);
         if (!uses.isEmpty()) {
             checkLater.schedule();
         }

@@ -444,6 +444,9 @@ public final class ClientLane extends Lane {
 
     private void settledThrough(long seq) {
         waiting.settledThrough(seq);
+        if (durable != null) {
+            durable.noteSettled();
+        }
         kept.weigh();
         if (!onceReleased.isEmpty() || timeouts.isFirstExpired()) {
             sweep.schedule();

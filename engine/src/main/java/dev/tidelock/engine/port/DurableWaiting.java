@@ -35,6 +35,9 @@ final class DurableWaiting {
 
     private long pastChanged;
 
+    /** See {@link LatestToken}. */
+    private @Nullable Bearer latest;
+
     private @Nullable Absence lease;
 
     /** Runs while the client is away with a job. */
@@ -56,13 +59,14 @@ final class DurableWaiting {
 
     /** Lets the saved requests wait again. Their timeouts start afresh. */
     void restore() {
-        long token = lane.note(Effect.Note.TOKEN);
-        long expiresMillis = lane.note(Effect.Note.TOKEN_EXPIRY);
-        Bearer latest = token == 0 || expiresMillis == 0 ? null : new Bearer(token, expiresMillis);
+        latest = LatestToken.read(lane);
         for (Effect.Await run : ledger.savedRequests()) {
             Bearer bearer = run.terms().bearer() == null ? latest : run.terms().bearer();
             PortSession asker = PortSession.restored(context, run.terms().ticket(), bearer);
             lane.port.bearers.watch(lane, asker);
+            if (bearer != null && run.terms().bearer() == null && !asker.hasTicket()) {
+                lane.port.bearers.doubt(lane, bearer);
+            }
             if (run.terms().value() == null) {
                 restoreTakes(asker, run);
             } else {
@@ -140,12 +144,20 @@ final class DurableWaiting {
                 ? first.nanosLeft(context.nowNanos)
                 : lane.timeouts.timeoutNanos(last, first);
         write(seq, seq, terms(first, last, timeoutNanos));
+        saveToken();
         return true;
     }
 
     void save() {
         saveChanges();
+        saveToken();
         lane.place.save();
+    }
+
+    void noteSettled() {
+        if (latest != null) {
+            save.schedule();
+        }
     }
 
     private void saveChanges() {
@@ -159,7 +171,7 @@ final class DurableWaiting {
                 seq++;
             }
             if (seq == first) {
-                saveToken(seq, terms);
+                noteToken(seq, terms);
                 seq++;
             } else {
                 write(first, seq - 1, terms);
@@ -251,7 +263,7 @@ final class DurableWaiting {
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
         int end = lane.port.store.index();
-        saveToken(lastSeq, terms);
+        noteToken(lastSeq, terms);
         lane.part.write(
                 terms == null
                         ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)
@@ -259,12 +271,15 @@ final class DurableWaiting {
         context.hurryRecord();
     }
 
-    private void saveToken(long seq, Effect.@Nullable Terms terms) {
-        if (terms == null || terms.bearer() != null) {
-            return;
+    private void noteToken(long seq, Effect.@Nullable Terms terms) {
+        if (terms != null && terms.bearer() == null) {
+            latest = lane.waiting.sessions(seq).getLast().bearer();
         }
-        Bearer bearer = lane.waiting.sessions(seq).getLast().bearer();
-        lane.setNote(Effect.Note.TOKEN, bearer == null ? 0 : bearer.id());
-        lane.setNote(Effect.Note.TOKEN_EXPIRY, bearer == null ? 0 : bearer.expiresMillis());
+    }
+
+    private void saveToken() {
+        if (lane.part.isOpen() && (latest != null || lane.note(Effect.Note.TOKEN_REQUESTS) != 0)) {
+            latest = LatestToken.write(lane, latest);
+        }
     }
 }

@@ -114,6 +114,9 @@ public sealed interface Effect {
         public static final int TOKEN = 1;
         public static final int TOKEN_EXPIRY = 2;
 
+        /** A digest of the saved requests for which that token was noted. */
+        public static final int TOKEN_REQUESTS = 3;
+
         /** The last seq that a client has asked for before it could have a lane. In place of that, the note has a hash of its name. */
         public static final int PARKED = 7;
 

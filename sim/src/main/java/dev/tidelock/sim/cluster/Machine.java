@@ -24,6 +24,7 @@ final class Machine implements Host, Door {
         throw new AssertionError("a neighbour takes an intact part of " + connector + " for one that was put back");
     };
 
+    int level = Host.super.level();
     long recovery;
     long revokedToken;
     long openNanos = Long.MAX_VALUE;
@@ -39,6 +40,11 @@ final class Machine implements Host, Door {
 
     void heard(int shard) {
         heardNanos.put(shard, simulatedNanos.getAsLong());
+    }
+
+    @Override
+    public int level() {
+        return level;
     }
 
     @Override

@@ -13,6 +13,8 @@ import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.store.RecordWriter;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Part;
@@ -42,6 +44,9 @@ final class Lockstep {
 
     /** For the terms to come. */
     PartMemory partMemory = PartMemory.ENDLESS;
+
+    /** For the restarts to come. */
+    SpillSpace spillSpace = SpillSpace.NONE;
 
     final Set<Integer> haltedShards = new HashSet<>();
 
@@ -382,9 +387,17 @@ final class Lockstep {
         return snapshot.toByteString();
     }
 
+    /** Starts a new term after a record that a leader of another release wrote. */
+    void electAfter(int shard, Effect... effects) {
+        RecordWriter record = new RecordWriter();
+        List.of(effects).forEach(record::write);
+        requireNonNull(logs.get(shard)).apply(record.finish());
+        elect(shard);
+    }
+
     /** Starts a new term on that snapshot, however old it is. */
     void restore(int shard, ByteString snapshot) throws IOException {
-        logs.put(shard, CommittedState.restore(snapshot.newInput(), SpillSpace.NONE, chunks));
+        logs.put(shard, CommittedState.restore(snapshot.newInput(), spillSpace, chunks));
         elect(shard);
     }
 

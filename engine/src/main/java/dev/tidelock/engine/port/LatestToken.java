@@ -1,0 +1,45 @@
+package dev.tidelock.engine.port;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.tidelock.engine.Bearer;
+import dev.tidelock.engine.store.Effect;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The token of a client's saved requests that name none, which are those of level 1. A leader of release 0.4.0 saves requests
+ * and leaves this note as it is, so it counts only for the very requests that it was written for.
+ */
+final class LatestToken {
+    private LatestToken() {}
+
+    static @Nullable Bearer read(ClientLane lane) {
+        long digest = lane.note(Effect.Note.TOKEN_REQUESTS);
+        return digest == 0 || digest != digest(lane)
+                ? null
+                : new Bearer(lane.note(Effect.Note.TOKEN), lane.note(Effect.Note.TOKEN_EXPIRY));
+    }
+
+    /** Returns null if no request is left for it. */
+    static @Nullable Bearer write(ClientLane lane, @Nullable Bearer latest) {
+        long digest = latest == null ? 0 : digest(lane);
+        Bearer noted = digest == 0 ? null : latest;
+        lane.setNote(Effect.Note.TOKEN_REQUESTS, digest);
+        lane.setNote(Effect.Note.TOKEN, noted == null ? 0 : noted.id());
+        lane.setNote(Effect.Note.TOKEN_EXPIRY, noted == null ? 0 : noted.expiresMillis());
+        return noted;
+    }
+
+    /** 0 if there are none. */
+    private static long digest(ClientLane lane) {
+        List<Effect.Await> runs = lane.ledger.savedRequests().stream()
+                .filter(run -> run.terms().bearer() == null)
+                .toList();
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        runs.forEach(run -> hasher.putLong(run.lastSeq())
+                .putLong(run.terms().ticket())
+                .putLong(run.terms().timeoutNanos()));
+        return runs.isEmpty() ? 0 : (hasher.hash().asLong() >>> 1) | 1;
+    }
+}
