@@ -20,6 +20,8 @@ The rows of keyed buffers count too, and go to shelves of 8 KiB, with their late
 So shelved rows count towards the parts that a server has built, and a part that does not fit sleeps, as one with too large a definition does. It keeps all that it holds, and answers 429.
 With 256 MB heaps, a `join` ran with 390,000 open groups and slept with 900,000. Its groups were whole once the heaps were large again. Indexes on disk were not built.
 
+A move or a change brings the rows that it carries back into the heap. So it is [refused](bugs/change-of-sleeping-join-kills-servers.md) if those of buffers with shelves pass what may arrive at the source's own shard, one and a half shares.
+
 ## Other options
 
 Only the chosen one was built. The others were judged by reading and arithmetic, as were [the earlier ones](backlogs-on-disk.md#spill-stays).

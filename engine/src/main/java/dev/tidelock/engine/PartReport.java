@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One part as its leader sees it.
  *
- * @param halted see {@link ShardState#lead}
+ * @param whyAsleep null unless it is {@linkplain ShardState#lead halted} or does not {@linkplain PartMemory fit}
  * @param drained frozen, with no round unfinished and no item on its way to a half that it has not agreed with
  * @param outOfStep a buffer's halves disagree about what was saved. If that lasts, one of their shards has lost records.
  * @param inDoubt prepared rounds that wait for their decision
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record PartReport(
         String connector,
         long deployment,
-        boolean halted,
+        @Nullable String whyAsleep,
         boolean frozen,
         boolean drained,
         boolean outOfStep,

@@ -21,7 +21,6 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.CopyReport;
 import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.slow.Symptom;
-import dev.tidelock.engine.PartId;
 import dev.tidelock.model.Connector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +56,7 @@ final class Census {
     private final Set<String> congested = new HashSet<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
-    private final Set<PartId> halted = new HashSet<>();
+    private final Map<Long, String> asleep = new HashMap<>();
     private final List<Enrolment> members;
 
     Census(Catalog catalog, Map<String, Queries.Survey> surveys) {
@@ -72,7 +71,7 @@ final class Census {
             congested.addAll(survey.congested());
             survey.fills().forEach(fills::add);
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
-            halted.addAll(Objects.requireNonNullElse(survey.halted(), List.of()));
+            asleep.putAll(Objects.requireNonNullElse(survey.asleep(), Map.of()));
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
             }
@@ -362,9 +361,7 @@ final class Census {
                         fills.countsGroups(layout, buffer)));
         List<BufferBacklog> backlogs = fills.backlogs(layout);
         Stream<String> problems = Streams.concat(
-                Stream.of(new PartId(deployment.name(), layout.id()))
-                        .filter(halted::contains)
-                        .map(PartId::whyHalted),
+                Stream.ofNullable(asleep.get(layout.id())),
                 backlogs.stream().flatMap(backlog -> Problems.heldBack(deployment, backlog).stream()),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),

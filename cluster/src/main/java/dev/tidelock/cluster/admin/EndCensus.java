@@ -4,7 +4,6 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.Queries;
-import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;
@@ -30,7 +29,7 @@ final class EndCensus {
     private final List<Layout.BufferPlace> filledCells = new ArrayList<>();
     private final Fills fills = new Fills();
     private final Set<Integer> silent;
-    private final Map<Integer, PartId> halted = new HashMap<>();
+    private final Map<Integer, String> asleep = new HashMap<>();
 
     EndCensus(Layout layout, Collection<Integer> shards, Calls calls, LeaderCalls leaders, Duration patience) {
         this.layout = layout;
@@ -41,8 +40,8 @@ final class EndCensus {
                         shard -> leaders.call(shard, Queries.ENDS, new Queries.PartOf(shard, layout.id()), patience))
                 .forEach((shard, part) -> {
                     silent.remove(shard);
-                    if (part.halted() != null) {
-                        halted.put(shard, part.halted());
+                    if (part.whyAsleep() != null) {
+                        asleep.put(shard, part.whyAsleep());
                     }
                     part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
                     part.all().stream()
@@ -101,15 +100,15 @@ final class EndCensus {
         return place == null ? null : fills.fullness(layout, place);
     }
 
-    Optional<String> whyHalted(int shard) {
-        return Optional.ofNullable(halted.get(shard)).map(PartId::whyHalted);
+    Optional<String> whyAsleep(int shard) {
+        return Optional.ofNullable(asleep.get(shard));
     }
 
     /** Of either half of that buffer. */
-    Optional<String> whyHalted(String buffer) {
+    Optional<String> whyAsleep(String buffer) {
         return Optional.ofNullable(buffers.get(buffer))
-                .flatMap(place -> whyHalted(place.writer().shard())
-                        .or(() -> whyHalted(place.reader().shard())));
+                .flatMap(place -> whyAsleep(place.writer().shard())
+                        .or(() -> whyAsleep(place.reader().shard())));
     }
 
     /** The shards that were asked and did not report their ends. */

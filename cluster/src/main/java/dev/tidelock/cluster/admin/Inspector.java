@@ -228,7 +228,7 @@ final class Inspector {
         return silentShards
                 .distinct()
                 .map(shard -> "shard " + shard
-                        + ends.whyHalted(shard)
+                        + ends.whyAsleep(shard)
                                 .map(cause -> ", where " + cause)
                                 .orElse(", last led by " + leaders.lastKnown(shard)))
                 .toList();

@@ -41,8 +41,8 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
                 case NO_PUT, NO_TAKE, OVER_LIMIT, IN_DOUBT -> heldBack(cause, port);
                 case BUFFER_FULL ->
                     isOverLimit(cause.name()) ? List.of(overLimit(cause.name(), cause.shard())) : List.of();
-                case UNREACHABLE -> halt(ends.whyHalted(cause.shard()));
-                case HALF_CUT_OFF -> halt(ends.whyHalted(cause.name()));
+                case UNREACHABLE -> asleep(ends.whyAsleep(cause.shard()));
+                case HALF_CUT_OFF -> asleep(ends.whyAsleep(cause.name()));
                 default -> List.of();
             };
             worded.addAll(exact.isEmpty() ? List.of(word(cause)) : exact);
@@ -53,7 +53,7 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         return worded.stream().distinct().toList();
     }
 
-    private List<Why.Cause> halt(Optional<String> cause) {
+    private List<Why.Cause> asleep(Optional<String> cause) {
         return cause.map(text -> new Why.Cause("structure", deployment.name(), null, text)).stream()
                 .toList();
     }

@@ -2,9 +2,11 @@ package dev.tidelock.cluster.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
@@ -152,6 +154,7 @@ public final class Inheritance {
     private final Table<Integer, Integer, Long> bytes = TreeBasedTable.create();
 
     private final Table<Integer, Integer, Long> diskBytes = TreeBasedTable.create();
+    private final SetMultimap<Integer, String> carried = HashMultimap.create();
     private final List<String> losses = new ArrayList<>();
     private final List<String> destinations = new ArrayList<>();
     private final List<String> restarts = new ArrayList<>();
@@ -237,6 +240,11 @@ public final class Inheritance {
                 .forEach((shard, sources) -> sources.forEach((source, sent) ->
                         needs.merge(shard, Math.min(sent, requireNonNull(used.get(source))), Long::sum)));
         return needs;
+    }
+
+    /** By old shard, the buffers from which anything is carried over. */
+    SetMultimap<Integer, String> carried() {
+        return carried;
     }
 
     /** By new shard and old, the bytes of chunks that go from one to the other. */
@@ -527,6 +535,9 @@ public final class Inheritance {
 
     private void send(int shard, int leg, Found from, Move move) {
         Stock stock = from.stock();
+        if (stock.kind() == End.Kind.POP) {
+            carried.put(from.shard(), stock.name());
+        }
         double share = stock.items() == 0 ? 1 : (double) move.count() / stock.items();
         bytes.row(shard).merge(from.shard(), (long) (share * stock.bytes()), Long::sum);
         diskBytes.row(shard).merge(from.shard(), (long) (share * stock.diskBytes()), Long::sum);

@@ -209,6 +209,7 @@ final class Moves {
         try {
             List<Space> spaces = calls.all(
                     shards, shard -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), LOOK_PATIENCE));
+            Rollout.requireHandover(deployment.name(), spaces.getFirst(), _ -> true);
             long diskBytes =
                     leaders.call(from, Exports.COUNT, new Queries.PartOf(from, id), LOOK_PATIENCE).all().stream()
                             .mapToLong(Stock::diskBytes)
@@ -219,7 +220,9 @@ final class Moves {
                         deployment.name(), id, Map.of(to, spaces.getFirst().usedBytes()));
             }
         } catch (ClusterException e) {
-            throw Waiting.stopping() ? e : Rollout.cannotMove(deployment.name(), e);
+            throw Waiting.stopping() || e.kind() == ClusterException.Kind.REFUSED
+                    ? e
+                    : Rollout.cannotMove(deployment.name(), e);
         }
         if (!shortages.isEmpty()) {
             throw refuse(deployment.name() + " holds too much: " + shortages.getFirst() + "; take some items first");

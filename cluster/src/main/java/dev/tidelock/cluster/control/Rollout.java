@@ -21,15 +21,18 @@ import dev.tidelock.cluster.shard.Queries;
 import dev.tidelock.cluster.shard.Taps;
 import dev.tidelock.cluster.upgrade.Conversion;
 import dev.tidelock.engine.Portion;
+import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.deploy.Remains;
 import dev.tidelock.model.Part;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -540,14 +543,31 @@ final class Rollout {
             throw refuse(
                     "the change to " + name + " would fill a disk", fullDisks, "make room, or take some items first");
         }
-        Map<Integer, Long> needs =
-                inheritance.needs(shard -> room.space(shard, before.id()).usedBytes());
+        Map<Integer, Space> spaces = new HashMap<>();
+        IntFunction<Space> space = shard -> spaces.computeIfAbsent(shard, _ -> room.space(shard, before.id()));
+        inheritance
+                .carried()
+                .asMap()
+                .forEach((shard, buffers) -> requireHandover(name, space.apply(shard), buffers::contains));
+        Map<Integer, Long> needs = inheritance.needs(shard -> space.apply(shard).usedBytes());
         List<String> shortages = room.reserve(name, before.id(), needs);
         if (!shortages.isEmpty()) {
             throw refuse(
                     "the change to " + name + " would exhaust a server's memory",
                     shortages,
                     "take some items first, or spread it over more servers");
+        }
+    }
+
+    static void requireHandover(String name, Space source, Predicate<String> buffers) {
+        if (!source.canHandOver(buffers)) {
+            throw refuse(
+                    name + " has more open groups or jobs than its servers' heaps can carry over",
+                    Objects.requireNonNull(source.shelved()).keySet().stream()
+                            .filter(buffers)
+                            .sorted()
+                            .toList(),
+                    "restart the servers with larger heaps, or purge those buffers");
         }
     }
 

@@ -12,7 +12,6 @@ import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.cluster.slow.Symptom;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Explanation;
-import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
@@ -25,11 +24,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class Queries {
 
     /** Empty if the part is not there. */
     public record Ends(
-            List<PartReport.EndReport> all, @Nullable PartId halted) {}
+            List<PartReport.EndReport> all, @Nullable String whyAsleep) {}
 
     /** See {@link Admin#streams}. */
     public record Streams(Map<String, Set<String>> byPort) {}
@@ -90,7 +91,7 @@ public final class Queries {
      *
      * @param fault why it turns all clients away, in words that follow "which"
      * @param slow the slow ones among itself and its peers, with the reasons
-     * @param halted null from release 0.4.0
+     * @param asleep by deployment, why its part sleeps; null from release 0.4.0
      * @param congested the peers that it hears, but late
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
@@ -98,7 +99,7 @@ public final class Queries {
             List<CopyReport> copies,
             List<Fill> fills,
             List<FullPort> fullPorts,
-            @Nullable List<PartId> halted,
+            @Nullable Map<Long, String> asleep,
             @Nullable String fault,
             Map<String, Symptom> slow,
             Set<String> congested,
@@ -217,9 +218,11 @@ public final class Queries {
                             .toList(),
                     parts.stream().flatMap(Queries::fullPorts).toList(),
                     parts.stream()
-                            .filter(PartReport::halted)
-                            .map(part -> new PartId(part.connector(), part.deployment()))
-                            .toList(),
+                            .filter(part -> part.whyAsleep() != null)
+                            .collect(Collectors.toMap(
+                                    PartReport::deployment,
+                                    part -> Objects.requireNonNull(part.whyAsleep()),
+                                    (first, _) -> first)),
                     fault.get().orElse(null),
                     slowWatch.verdicts(),
                     slowWatch.congestedPeers(),
@@ -246,16 +249,15 @@ public final class Queries {
     }
 
     private Ends ends(PartOf part) {
-        return look(
-                part.shard(),
-                PATIENCE,
-                (admin, done) -> done.complete(admin.report().stream()
-                        .filter(report -> report.deployment() == part.deployment())
-                        .map(report -> new Ends(
-                                report.ends(),
-                                report.halted() ? new PartId(report.connector(), report.deployment()) : null))
-                        .findAny()
-                        .orElse(new Ends(List.of(), null))));
+        return look(part.shard(), PATIENCE, (admin, done) -> done.complete(ends(admin, part)));
+    }
+
+    private static Ends ends(Admin admin, PartOf part) {
+        return admin.report().stream()
+                .filter(report -> report.deployment() == part.deployment())
+                .map(report -> new Ends(report.ends(), report.whyAsleep()))
+                .findAny()
+                .orElse(new Ends(List.of(), null));
     }
 
     private Items items(ItemsOf of) {
@@ -292,8 +294,11 @@ public final class Queries {
                 look(part.shard(), PATIENCE, (admin, done) -> {
                     if (!admin.page(
                             part.deployment(), from.buffer(), from.number(), Letters.MOST_IN_A_RUN, done::complete)) {
+                        String whyAsleep = ends(admin, part).whyAsleep();
                         done.completeExceptionally(
-                                Waiting.unavailable("the dead letters have left shard " + part.shard()));
+                                whyAsleep == null
+                                        ? Waiting.unavailable("the dead letters have left shard " + part.shard())
+                                        : new ClusterException(ClusterException.Kind.REFUSED, whyAsleep));
                     }
                 }),
                 from.mostBytes());

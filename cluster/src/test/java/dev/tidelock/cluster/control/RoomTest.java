@@ -19,7 +19,8 @@ class RoomTest {
     private final List<Deployment> deployments = new ArrayList<>();
     private long targetRoom = 100 << 20;
     private final Room room = new Room(
-            deployments::stream, (shard, _) -> shard == SOURCE ? new Space(HELD, HELD) : new Space(0, targetRoom));
+            deployments::stream,
+            (shard, _) -> shard == SOURCE ? new Space(HELD, HELD, null) : new Space(0, targetRoom, null));
 
     @Test
     void whatJustFitsIsLetIn() {

@@ -6,6 +6,7 @@ import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Pool;
 import dev.tidelock.engine.Space;
+import dev.tidelock.engine.store.KeyedStore;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One shard's share of its server's pool of queues, as its leader spends it. Each {@link Kind} has a {@link Pool}, so that full
@@ -167,9 +169,16 @@ public final class Budget {
     }
 
     /** For a deployment whose contents take so many bytes here. What a move or a change brings may pass the limit until it is sealed. */
-    public Space space(long usedBytes) {
+    public Space space(long usedBytes, List<KeyedStore> keyed) {
+        long mostBytes = limitBytes * 3 / 2;
         return new Space(
-                usedBytes, Math.max(usedBytes, limitBytes * 3 / 2 - Math.max(0, whole.usedBytes() - usedBytes)));
+                usedBytes,
+                Math.max(usedBytes, mostBytes - Math.max(0, whole.usedBytes() - usedBytes)),
+                keyed.stream()
+                        .filter(rows -> rows.excessBytes() > 0)
+                        .collect(Collectors.toMap(
+                                rows -> rows.buffer.name(),
+                                rows -> (double) rows.excessBytes() / Math.max(1, mostBytes))));
     }
 
     Pool pool(Kind kind) {

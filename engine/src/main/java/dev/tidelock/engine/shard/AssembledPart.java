@@ -121,6 +121,16 @@ final class AssembledPart {
         return ports.get(name);
     }
 
+    /** For clients and operators, if it sleeps. */
+    String whyAsleep() {
+        return live.id.connector()
+                + (halted
+                        ? " is halted, since it met a bug that kept breaking its shard;"
+                                + " it keeps its items until you change or undeploy it"
+                        : " sleeps, since it does not fit the heap of its shard's leader;"
+                                + " it keeps its items until you restart the servers with larger heaps, or undeploy it");
+    }
+
     long weight() {
         return Stocks.count(store).stream().mapToLong(Stock::bytes).sum();
     }

@@ -33,7 +33,7 @@ final class Inspection {
         return new PartReport(
                 part.store.part().connector(),
                 part.live.deployment(),
-                part.halted,
+                part.asleep ? part.whyAsleep() : null,
                 !part.live.isRunning(),
                 part.isDrained(),
                 part.isOutOfStep(),

@@ -49,12 +49,9 @@ final class Leader implements Engine {
         PortSession session = new PortSession(context, caller);
         AssembledPart part = parts.open(connector);
         if (part != null && part.halted) {
-            session.fail(Problem.HALTED, part.live.id.whyHalted());
-        } else if (end == null && parts.isAsleep(connector)) {
-            session.fail(
-                    Problem.TOO_MANY,
-                    connector + " does not fit the heap of shard " + context.shard()
-                            + "'s leader; undeploy it, or restart the servers with larger heaps");
+            session.fail(Problem.HALTED, part.whyAsleep());
+        } else if (part != null && part.asleep && part.live.isRunning()) {
+            session.fail(Problem.TOO_MANY, part.whyAsleep());
         } else if (end == null) {
             session.fail(Problem.NO_SUCH_PORT, "shard " + context.shard() + " does not run " + connector + "/" + port);
         } else {

@@ -150,11 +150,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         forEach(alive(), AssembledPart::expectRedirects);
     }
 
-    boolean isAsleep(String connector) {
-        return byConnector.getOrDefault(connector, List.of()).stream()
-                .anyMatch(part -> part.asleep && part.live.isRunning());
-    }
-
     @Override
     public void linkUp(int peer) {
         held.dropFrom(peer);
@@ -300,7 +295,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public long roomBytes() {
-        return budget.space(0).roomBytes();
+        return budget.space(0, List.of()).roomBytes();
     }
 
     @Override
@@ -384,9 +379,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     @Override
     public Space space(long deployment) {
         AssembledPart part = parts.get(deployment);
-        return part == null || (part.live.isAlive() && !part.halted)
-                ? budget.space(part == null ? 0 : part.live.account.storedBytes())
-                : budget.space(part.weight() - part.store.sharedBytes());
+        if (part == null) {
+            return budget.space(0, List.of());
+        }
+        long usedBytes = part.live.isAlive() && !part.asleep
+                ? part.live.account.storedBytes()
+                : part.weight() - part.store.sharedBytes();
+        return budget.space(usedBytes, part.store.keyed());
     }
 
     @Override
@@ -551,9 +550,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     public void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {
         AssembledPart part = parts.get(deployment);
         if (part == null || part.asleep || !part.live.isRunning()) {
-            String cause = part == null || !part.asleep
-                    ? "the connector is being changed"
-                    : part.halted ? part.live.id.whyHalted() : "the connector does not fit its server's heap";
+            String cause = part == null || !part.asleep ? "the connector is being changed" : part.whyAsleep();
             answer.accept(new Explanation(
                     -1, List.of(new Explanation.Cause(Explanation.Kind.STRUCTURE, context.shard(), cause))));
         } else {

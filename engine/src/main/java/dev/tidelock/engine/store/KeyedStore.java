@@ -137,7 +137,7 @@ public final class KeyedStore {
      * What running it would take of a heap that its rows do not fit, and otherwise 0. A leader indexes every row, and may bring each back
      * from its shelf. Those share no objects with the index, so they take half as much again.
      */
-    long excessBytes() {
+    public long excessBytes() {
         return rows.hasShelves() ? bareRowBytes * 3 / 2 : 0;
     }
 

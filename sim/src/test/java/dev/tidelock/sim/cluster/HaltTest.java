@@ -52,7 +52,9 @@ class HaltTest {
         cluster.elect(victim);
         cluster.run(moment % 2 == 0 ? 5 : 1500);
         Admin admin = cluster.host(victim).engine.admin();
-        assertThat(admin.report()).allMatch(PartReport::halted);
+        assertThat(admin.report())
+                .extracting(PartReport::whyAsleep)
+                .allSatisfy(why -> assertThat(why).contains("is halted"));
 
         cluster.haltedShards.clear();
         admin.pause(admin.report().getFirst().deployment(), () -> {});

@@ -9,6 +9,7 @@ import static dev.tidelock.sim.cluster.Loads.text;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Engine;
@@ -17,6 +18,7 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Session;
+import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +154,37 @@ class MemoryTest {
     }
 
     @Test
+    void shelvedRowsAreHandedOverOnlyIfTheHeapCanHoldThem() throws IOException {
+        Lockstep cluster =
+                new Lockstep("(in[1..2], out, late) { join<\"value\", \"1d\", 9000>(in[1..2], out, late) }", "");
+        Service writer = cluster.open("in[1]");
+        IntStream.range(0, 1000).forEach(key -> writer.put(Value.json("" + key)));
+        cluster.runUntil(5000, () -> writer.completions() == 1000);
+        Admin admin = cluster.host(0).engine.admin();
+        admin.limitMemory(50_000, 0);
+        assertThat(admin.space(1).canHandOver(_ -> true)).isTrue();
+
+        cluster.spillSpace = new SpillSpace() {
+            @Override
+            public long limitBytes() {
+                return 4000;
+            }
+
+            @Override
+            public Supplier<ByteString> spill(ByteString bytes) {
+                return () -> bytes;
+            }
+        };
+        cluster.restart(0);
+        admin = cluster.host(0).engine.admin();
+        admin.limitMemory(50_000, 0);
+        assertThat(admin.space(1).canHandOver(_ -> true)).isFalse();
+        assertThat(admin.space(1).canHandOver(_ -> false)).isTrue();
+        admin.limitMemory(LIMIT, 0);
+        assertThat(admin.space(1).canHandOver(_ -> true)).isTrue();
+    }
+
+    @Test
     void aPartThatDoesNotFitSleepsWithItsItemsAndCanBeFrozenAndCounted() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
         fill(cluster, "in", 2);
@@ -167,7 +201,9 @@ class MemoryTest {
         assertThat(cluster.open("out").hears()).containsExactly("TOO_MANY");
 
         Admin admin = cluster.host(0).engine.admin();
+        assertThat(admin.report().getFirst().whyAsleep()).contains("does not fit the heap");
         long deployment = admin.report().getFirst().deployment();
+        assertThat(admin.space(deployment).usedBytes()).isGreaterThanOrEqualTo(2 * MEBIBYTE);
         List<Stock> stocks = new ArrayList<>();
         admin.freeze(deployment, true, () -> admin.count(deployment, stocks::addAll));
         cluster.run(50);
