@@ -289,7 +289,7 @@ An independent model that wrote none of the changes read them. No test file was 
 | `killed_workers_leave_nothing` | It waits out a lease. | The old one relied on a change that cut leases short. As the reviewer asked, it now checks the names before that wait. |
 
 `SimulationTest` failed because no leader of its 5,000 seeds fell at one rare moment of a withdrawal. Running further seeds was tried first, and an independent reader called that looser.
-As that reader advised, the test is as it was, and `Nemesis` aims at those moments four times as often. Nobody else has checked that change, or the two cases of `SilentWorkerTest` that are
+As that reader advised, the test is as it was, and `Nemesis` aims at those moments four times as often. [A later check](#from-c23003cd-to-40fe8380-and-four-earlier-changes) covers that change, and the two cases of `SilentWorkerTest` that are
 [expected to fail](bugs/expiry-withdraws-others-takes.md) since part of their fix was undone.
 
 ## The gaps before 0.4.0
@@ -305,3 +305,30 @@ Another independent model read what 37dfdb1d..25f353e0 and 0e0e013b..b2ba1930 ch
 | `ChangeUnderFaultsTest` | Two forced undeploys run `recover` first (fcaacb83). | Still looser. |
 | `RunsTest`, `FoldsTest` | One run in place of over 500 (57edca1c); no item after an election (8d2af728). | Both are restored. |
 | `WaitBound`, `ProgressOracle` | They excused stalled reads, and a nearly full join. | The first was narrowed and is right. The second is gone. |
+
+## From c23003cd to 40fe8380, and four earlier changes
+
+Each was checked by a model that did not write it, by reading unless a run is named. No test file was deleted, and no row of `cases.txt` left or went from `fixed` to `open`.
+
+| `RefusalOracle` | Verdict |
+|---|---|
+| It sees each effect, and a buffer that `max-bytes` has closed (a6e72494). | Weaker, justified: the old one rejected true refusals. 21f49de7 only added four skipped seeds, which are now asserted. |
+| It reads both limits from the logs. | Weaker, justified, but wider than needed: one buffer at a limit excuses all, though short ones stay open. With `awaitsShare` off, 2037022 and 2084071 still fail, and so does 2023098 without the wait for a gap (run). |
+| A limit counts for three more periods. | Weaker, justified: 2024711 needs it (run), and the interface gives space 60 s to return. It also supposes that such a buffer is full, which none of the eleven mixed seeds in [the last table](rare-seeds.md#mixed-seeds-from-2000000) needs (run). |
+| A failing expression before a closed buffer | The rule is right, but **too wide**: it excuses every request of a region with any `lossy`, even one whose step is unrelated. Its seed, 2055891, now passes without it (run). |
+| An unrelated firing that is allowed alone | **Weaker, justified only in part.** In 2038526 and 2045698 the put has an allowed step whether or not the high input flows. It may be refused only because the other firing used its partners, and the oracle does not check that this firing took place. |
+
+| Other tests | Verdict |
+|---|---|
+| `Nemesis`'s weights (8d418176) | Justified. No moment or assertion is gone, and what had failed was coverage. Other moments are drawn less often, and an older seed with faults may no longer replay its case. |
+| `SilentWorkerTest`, two expected failures (3e0453dc) | Weaker, justified by [undoing a fix](bugs/expiry-withdraws-others-takes.md). The old cases were not wrong. Both now also pass if the worker never gets a job. Logging the holder is left to try for the failover. |
+| `TinyLimitsTest`, growing items (2182e4fd, c23003cd) | The expected failure is justified. Making it a skip is **weaker without justification**: the second placement never runs, and nothing fails once the bug is fixed. |
+| `MemoryTest.aStepThatIsTooLarge…` | As strict. Takes are now refused, and a new case has the old connector. `large_step_waits_unexplained` still asks `why` at a take. |
+| `ForwardingTest` | As strict. It repeats only a set-up that was too slow, where it used to skip. |
+| `SentAwayTest`, `UpkeepTest` | Stricter. The handover is the engine's own, and an expected failure is asserted within the same 50 ms. |
+| `test_closing_a_named_writer_cancels_no_overdue_put` | As strict. It follows the new `withdraw`, and a new case checks the effect on a cluster. |
+| `truth.test.js` | Justified: it asserts the number under a label that is now true. `top`'s `bufferedItems` has no such label, and still counts groups. |
+| The audit's gRPC client | Justified. No check changed, though a client now starts nothing while it has an unknown operation. |
+| `verify`, deep groups | Justified: it could not read true histories. It shares the limit of depth with the engine. |
+| `SimulationTest`, `RepairTest`, `DeployTest`, `SilentWorkerTest`'s set-up, three fault scripts, `cases.txt` | As strict, or stricter. |
+| Three planted bugs (not run) | Two follow the code, and `release-holds-twice` now plants a real bug. |

@@ -16,7 +16,7 @@ Let T be past that bound, and the first run loses the item. So some timer must d
 | An expired token | The reader gets its next token at T. | It gets none, and the old one may take no item. | 10 s |
 | A gap | Take 2 has come, and take 1 comes at T. | Take 1 is never sent. | 2 s |
 
-The same holds for a high put and a low one. No second model has checked this argument.
+The same holds for a high put and a low one.
 
 ## What would narrow them
 
@@ -30,3 +30,15 @@ All were weighed on paper.
 | Read a redirected stream to its end, and tell the successor what came | A take that did reach the old leader could then count for its own timeout. This part of the third row is not forced. It matters only for a timeout over 10 s whose client hears no redirect for 10 s. Not built. |
 | Await a client whose token has expired for its take's whole timeout | Someone who has lost access could stop the writers for as long as they had asked, up to a year. |
 | Let a take behind a gap get the item | Outcomes would no longer follow their seqs. |
+
+## Check
+
+A model that did not write it checked this argument by reading. It holds for three rows, and two have a fix left to try.
+
+| Window | Verdict | Left to try |
+|---|---|---|
+| A paused server | It holds, and a take that is not saved does not count. | Nothing |
+| A failover as a change adds a `lossy` | **Not shown.** The argument forces a timer, but not one of length 0, and promise 4 covers a request that a fault has erased. | Save from the start of such a change, and begin it only once the old leader has led for a lease. The old connector runs meanwhile, so no step is held. |
+| A redirect | It holds for a take that no server got. | Read the redirected stream to its end, as above. |
+| An expired token | **A choice.** That take is saved in both runs, and the interface does not list a token's end among the withdrawals. | Refuse the put, in place of losing its item, until the take's own timeout. Writers would get answers, but could still be kept out. |
+| A gap | It holds, but 2 s is a choice. `Gaps` has one timer for a port, so a gap that opens while another stays open gets less, or no wait at all. | Wait for a lease, and for each client, under a cap for the port. |
