@@ -38,4 +38,4 @@ members, 59,607 crashes inside a disk call, 16,785 failed fsyncs and 211,537 bad
 - Nothing caught the removal of the ballot's nonce. It seems to add nothing to the spent vote, so it is not among the planted bugs.
 - A group that has shrunk to one copy waits for all that this copy was started with, so the simulated operator restarts it after such a
   change. That wait is what keeps a lone copy's old disk from founding the group again.
-- A server that has left and is dead cannot say that it runs no copy. If most members lack its leaving and no leader is left, an operator is needed.
+- A server that has left and is dead cannot say that it runs no copy. If most members lack its leaving and no leader is left, [an operator is needed](bugs/dead-leaver-blocks-shard.md).
