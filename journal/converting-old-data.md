@@ -50,7 +50,7 @@ was moved long ago and has run since. The broken seal is saved before the view i
 
 | Limit | Reason |
 |---|---|
-| Copies that forked before the upgrade to 0.4.0 are not told apart, if they were rolled back block by block or copied without their files' times. Upgrade from folders that last ran together. | Their logs have no marks. |
+| Copies that forked before the upgrade to 0.4.0 are not always told apart, if they were rolled back block by block or copied without their files' times. Upgrade from folders that last ran together. | Their logs have no marks, and [checksums show only some forks](bugs/unmarked-fork-stops-shard.md). |
 | In a connector that 0.1.0 or 0.2.0 deployed and 0.4.0 converted, an item from a port that is gone can pass for an initial token, which a plain `undeploy` drops. It must have the bytes of a token that has left, or 0.3.0 must have changed the connector or refused to. | Those releases did not record where an item came from, and 0.3.0 recorded a guess. |
 
 ## The rules as built

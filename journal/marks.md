@@ -33,7 +33,7 @@ Unit tests found two more: an unmarked log with higher terms was not taken for a
 
 **What dates also did.** They kept the terms after `recover` above those that other shards remembered. Survivors now skip 10,000 terms.
 
-**Left.** Logs of earlier releases have no marks. If such disks are rolled back block by block, or copied without their times, nothing shows a fork among them before the upgrade.
+**Left.** Logs of earlier releases have no marks. If such disks are rolled back block by block, or copied without their times, only [checksums of their entries](bugs/unmarked-fork-stops-shard.md) can show a fork among them.
 
 ## Histories
 
@@ -45,7 +45,7 @@ Every copy starts behind the *gate*: it takes no part until the others have said
 | Each term begins with a random *mark*. Snapshots keep the last 512. | Two logs are *forks* if a term's marks differ, or if one has passed an entry that the other knows to be committed, and lacks it. |
 | A copy saves the latest commit that it has heard of, once a term and when it is behind. | It neither leads nor votes below that. If no copy holds it, the group stops. |
 | A folder has a *seal*: a file named after its own birth time. | A copied folder counts as put back until it has caught up. A majority of those stops the group. |
-| A log of an earlier release has no marks. | It counts as a fork of a marked log, and if it was put back, of an intact one. |
+| A log of an earlier release has no marks. | It counts as a fork of a marked log, of one with another checksum at the same term and index, and if it was put back, of an intact one. |
 
 A fork is set aside if a majority serves without it. So it is if every majority includes an intact copy of the other side, and the fork was put back, is no member,
 or knows of no commit that they lack. Otherwise the group stops until the right files are back, or `recover` names a side. What is set aside stays in `groups/shard-N.set-aside-K`.

@@ -8,6 +8,7 @@ package dev.tidelock.replication.raft;
  * @param change how its log came by those members
  * @param incomplete whether it knows that it lacks records which the group once had
  * @param putBack whether its files were copied or set aside, and it has not caught up since
+ * @param fingerprints of the log that it started with, if that had no mark and none is confirmed yet
  */
 public record Answer(
         long term,
@@ -17,7 +18,8 @@ public record Answer(
         Members members,
         Change change,
         boolean incomplete,
-        boolean putBack) {
+        boolean putBack,
+        Fingerprints fingerprints) {
     /** The entry that last changed the members, and who they were before it. */
     public record Change(Position position, Members before) {
         /** For a log whose members have not changed since it began, or since its snapshot. */
@@ -28,7 +30,8 @@ public record Answer(
 
     /** In place of a copy of which only this much counts. */
     static Answer standIn(long term, Position position, Members members) {
-        return new Answer(term, position, History.EMPTY, false, members, Change.none(members), false, false);
+        return new Answer(
+                term, position, History.EMPTY, false, members, Change.none(members), false, false, Fingerprints.NONE);
     }
 
     boolean isIntact() {
@@ -42,7 +45,10 @@ public record Answer(
 
     /** Whether they conflict, and either may have records that the other lacks. */
     boolean excludes(Answer other) {
-        return history.isForkOf(other.history) || isAmbiguousBeside(other) || other.isAmbiguousBeside(this);
+        return history.isForkOf(other.history)
+                || fingerprints.contradict(other.fingerprints)
+                || isAmbiguousBeside(other)
+                || other.isAmbiguousBeside(this);
     }
 
     private boolean isAmbiguousBeside(Answer other) {

@@ -176,6 +176,8 @@ public record Envelope(String groupId, Message message) {
             position(answer.change().position());
             answer.change().before().writeTo(head);
             flag(answer.incomplete()).flag(answer.putBack());
+            // With no length in the head, since release 0.4.0 neither sends nor reads them.
+            payloads.add(UnsafeByteOperations.unsafeWrap(answer.fingerprints().encode()));
         }
     }
 
@@ -238,7 +240,8 @@ public record Envelope(String groupId, Message message) {
                     Members.readFrom(head),
                     new Answer.Change(position(), Members.readFrom(head)),
                     head.readBoolean(),
-                    head.readBoolean());
+                    head.readBoolean(),
+                    Fingerprints.decode(payloads));
         }
     }
 }

@@ -60,6 +60,7 @@ public final class Raft {
     final Pairing pairing;
     final Election election;
     private final Custody custody;
+    private final Fingerprints fingerprints;
 
     /** The copies, this one included, that have started since this one last knew the group to work. */
     private final Set<String> restarted = new HashSet<>();
@@ -89,6 +90,7 @@ public final class Raft {
         // An operator who names survivors gives up whatever they lack.
         boolean givenUp = plan.forced() && !log.last().reaches(stored.committed);
         knownCommit = new KnownCommit(log, writes, givenUp ? Position.EMPTY : stored.committed);
+        fingerprints = history().isUnmarked() ? Fingerprints.sample(log, stored.checksums.build()) : Fingerprints.NONE;
         gate = new Gate(this);
         pairing = new Pairing(this);
         election = new Election(this);
@@ -545,12 +547,21 @@ public final class Raft {
     }
 
     Answer answer() {
+        History history = history();
         boolean lacksRecords = incomplete || (log.last().equals(Position.EMPTY) && host.hadRecords());
         Position committed = log.positionAt(log.commitIndex());
         // A copy that is only about to join cannot lead, so nobody could reach a floor that it alone has.
         Position position = log.members().all().contains(self) ? log.last() : committed;
         return new Answer(
-                term, position, history(), leading != null, log.members(), log.lastChange(), lacksRecords, putBack);
+                term,
+                position,
+                history,
+                leading != null,
+                log.members(),
+                log.lastChange(),
+                lacksRecords,
+                putBack,
+                history.isConfirmed() ? Fingerprints.NONE : fingerprints);
     }
 
     /** {@code serving} says whether the state machine has been told that it leads. */

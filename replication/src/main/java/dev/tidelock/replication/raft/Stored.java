@@ -1,5 +1,6 @@
 package dev.tidelock.replication.raft;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.tidelock.replication.storage.Entry;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,6 +11,10 @@ public final class Stored {
     final NavigableMap<Long, Long> terms = new TreeMap<>();
     final NavigableMap<Long, Members> members = new TreeMap<>();
     final NavigableMap<Long, Mark> marks = new TreeMap<>();
+
+    /** Of the entries before the first mark. */
+    ImmutableIntArray.Builder checksums = ImmutableIntArray.builder();
+
     long lastIndex;
     long term;
     String votedFor = "";
@@ -30,6 +35,9 @@ public final class Stored {
             members.put(entry.index(), listed);
             Mark.of(entry, listed).ifPresent(mark -> marks.put(mark.index(), mark));
         }
+        if (marks.isEmpty()) {
+            checksums.add(Fingerprints.checksum(entry));
+        }
         lastIndex = entry.index();
     }
 
@@ -38,6 +46,7 @@ public final class Stored {
         terms.clear();
         members.clear();
         marks.clear();
+        checksums = ImmutableIntArray.builder();
         lastIndex = 0;
     }
 

@@ -11,13 +11,31 @@ class CensusTest {
     }
 
     private static Answer unchanged(long term, Position position, boolean leads, Members members) {
-        return new Answer(term, position, History.EMPTY, leads, members, Answer.Change.none(members), false, false);
+        return new Answer(
+                term,
+                position,
+                History.EMPTY,
+                leads,
+                members,
+                Answer.Change.none(members),
+                false,
+                false,
+                Fingerprints.NONE);
     }
 
     /** Its last entry made the members abd, after a joint entry with abc. */
     private static Answer afterReplacingC() {
         var change = new Answer.Change(new Position(2, 100), new Members(ids("abd"), ids("abc")));
-        return new Answer(2, change.position(), History.EMPTY, false, Members.of(ids("abd")), change, false, false);
+        return new Answer(
+                2,
+                change.position(),
+                History.EMPTY,
+                false,
+                Members.of(ids("abd")),
+                change,
+                false,
+                false,
+                Fingerprints.NONE);
     }
 
     private static Answer empty(String members) {

@@ -3,10 +3,15 @@ package dev.tidelock.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
+import dev.tidelock.replication.storage.Entry;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the simulator does not reach: above all, logs of releases that wrote no marks. */
 class ForksTest {
@@ -16,7 +21,8 @@ class ForksTest {
 
     private static Answer answer(History history, boolean putBack) {
         Position last = history.last();
-        return new Answer(last.term(), last, history, false, ABC, Answer.Change.none(ABC), false, putBack);
+        return new Answer(
+                last.term(), last, history, false, ABC, Answer.Change.none(ABC), false, putBack, Fingerprints.NONE);
     }
 
     private static Answer unmarked(long term, long index, boolean putBack) {
@@ -61,11 +67,53 @@ class ForksTest {
         assertStops(of(upgraded(INTACT), unmarked(2, 10, INTACT), unmarked(2, 10, PUT_BACK)));
     }
 
+    /** Three unmarked logs. The others have 5,000 entries, and those of c differ from theirs in a range. */
+    private static Stage started(int lengthOfC, int firstOther, int lastOther, int snapshotIndex) {
+        var stage = new Stage();
+        stage.play("group a b c; disk a" + " 1".repeat(5000) + "; disk b" + " 1".repeat(5000) + "; disk c"
+                + " 1".repeat(lengthOfC));
+        for (long index = firstOther; index <= lastOther; index++) {
+            stage.actor("c").entries.put(index, new Entry(index, 1, false, ByteBuffer.wrap(new byte[] {7})));
+        }
+        stage.actor("c").snapshot = new Checkpoint(new Position(1, snapshotIndex), ABC, List.of());
+        stage.play("start a b c");
+        return stage;
+    }
+
+    private static Forks overTheWire(Stage stage) {
+        return new Forks(Maps.toMap(ABC.current(), server -> {
+            var sent = new Envelope(
+                    "g", new Message.Reply(1, stage.actor(server).raft().answer()));
+            return ((Message.Reply) Envelope.decode(sent.encode().toByteArray()).message()).answer();
+        }));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000,5000,5000", "5000,4801,4801", "4999,4990,4999", "900,800,900", "9000,4900,9000"})
+    void anUnmarkedForkStopsItsGroupUntilAnOperatorChooses(int length, int firstOther, int lastOther) {
+        Stage stage = started(length, firstOther, lastOther, 10);
+        assertStops(overTheWire(stage));
+        assertThat(stage.play("quietly deliver; pass 100; quietly deliver; state"))
+                .hasSize(3)
+                .allMatch(line -> line.contains("stranded"));
+
+        assertThat(
+                        stage.play(
+                                "survivors a b c; survivors b a c; survivors c a b; quietly deliver; campaign a; quietly deliver"))
+                .anyMatch(line -> line.startsWith("c is set aside"))
+                .anyMatch(line -> line.startsWith("a leads"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000,10", "900,10", "9000,4990", "5000,5000"})
+    void unmarkedLogsOfOneHistoryAgree(int length, int snapshotIndex) {
+        assertThat(overTheWire(started(length, 1, 0, snapshotIndex)).exist()).isFalse();
+    }
+
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void anUnmarkedForkThatEndsWhereTheOthersDoIsNoticed() {
-        Answer fork = unmarked(2, 10, INTACT);
-        Forks forks = of(fork, unmarked(2, 10, INTACT), unmarked(2, 10, INTACT));
+    void anUnmarkedForkInsideASnapshotIsNoticed() {
+        Forks forks = overTheWire(started(5000, 4000, 5000, 5000));
 
         assertThatThrownBy(() -> assertThat(forks.exist()).isTrue()).isInstanceOf(AssertionError.class);
     }
