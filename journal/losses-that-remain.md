@@ -40,9 +40,8 @@ A site that was only cut off, and never restarted, gives the same pair. `recover
 
 ## An earlier catalog gives out a forgotten shard's id
 
-It was run, lost 3 of 3 items, and is [fixed](bugs/forgotten-shard-gets-namesake.md) unless the rollback went unnoticed and both shards were used.
-Skipping ids at random after every restart of all the catalog's copies would end that too, at odds of about one in 10,000. It was not built, since most healthy clusters would then get such ids.
-Nor was a random mark for each shard. It would tell the two apart, but one would still have to give up the id, which its parts' routes contain.
+It was run, lost 3 of 3 items, and is [fixed](bugs/forgotten-shard-gets-namesake.md) but for rare cases: ids now skip at random after each restart of the catalog.
+A random mark for each shard was not built. It would tell the two apart, but one would still have to give up the id, which its parts' routes contain.
 
 ## `recover` of the catalog during a change
 
@@ -50,7 +49,7 @@ Nor was a random mark for each shard. It would tell the two apart, but one would
 
 ## Data of releases before 0.4.0
 
-- **Forks without marks.** Equal terms and indexes may hide different records. Comparing the copies' states at one index would show that, but needs a new exchange, and cannot say which is right. It was not built.
+- **Forks without marks.** Equal terms and indexes may hide different records. [Checksums now show that](bugs/unmarked-fork-stops-shard.md) where both logs still have them.
 - **An item with the bytes of a token.** The folders are the same whether it is one or the other. Counting every such value as an item was tried, and is one line. Two cases of `ConversionTest` then fail, since true tokens count too, so each old sequencer would need `--force`.
   It would not help connectors that 0.4.0 has converted either, and was undone.
 
@@ -61,12 +60,10 @@ Two processes that crash at the same moment [could be served](bugs/crash-while-t
 
 ## Waits, and a sole seed
 
-No fix was built for the last three, and only the seed was run.
-
 - **Two empty disks beside one from before a change of members** [now stop their shard](bugs/old-log-waits-for-former-member.md).
-- **A leader and a server that has just left both die** before most members have logged the change. The one that left may hold a vote that a restarted copy has forgotten, and its silence does not say. So the shard waits for either, or for `recover`.
-- **A put-back server that restarts while the third is away** waits for the catalog only as any restarted shard does. `StartCheck` has replaced the notes of service.
-- **A sole seed that lost its disk.** A first start, and one after that loss with the old servers down, have the same empty folders, command lines and silence. The first must found a cluster and answer 404, so the second does (`emptied_seed_founds_again --alone`).
+- **A leader and a server that has just left both die** before most members have logged the change. The one that left may hold a vote that a restarted copy has forgotten, and its silence does not say. [Two fixes failed](bugs/dead-leaver-blocks-shard.md).
+- **A put-back server that restarts while the third is away** waits for the catalog only as any restarted shard does. `StartCheck` has replaced the notes of service. This was not run.
+- **A sole seed that lost its disk.** A first start, and one after that loss with the old servers down, have the same empty folders, command lines and silence. The first must found a cluster, so the second does. Neither [answers 404 at a port before its first deploy](bugs/emptied-seed-founds-again.md).
 
 ## Suspicions that did not show
 
@@ -87,13 +84,13 @@ A model that wrote none of this agreed on two rolled-back disks, an item with a 
 - A fork without marks need only be detected to stop its shard.
 - For a catalog that is recovered in a change, and for two crashes at once, fixes are left to try.
 
-The fixes for the catalog and the model of two crashes came after that check. Forks without marks are still not detected.
+The fixes for the catalog, its ids and forks without marks, and the model of two crashes, came after that check.
 
 A second checker accepted the argument for a given-up site, and those for a close at a stalled server, a death in a failover and a session of 0.2.0. It left these to try:
 
 | Bug | Fix |
 |---|---|
-| A sole seed founds again | Found only on a command that is given once. |
+| A sole seed founds again | Found only on a command that is given once. [The first deploy now ends its doubt](bugs/emptied-seed-founds-again.md). |
 | A late `resume` | Demand the generation for a used name. [Tried, and undone](twin-runs.md#what-was-weighed). |
 | A proxy's reset | Await the client for one lease. [Built for libraries, with one second](bugs/proxy-reset-loses-item.md). |
 | A false 412 | Keep erased names on disk. [Not built](twin-runs.md#what-was-weighed). |

@@ -152,7 +152,7 @@ final class RunningMember implements Member {
         startCheck = new StartCheck(calls, view, follower, copies);
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
-        directory = new CatalogDirectory(view, leaders, copies, follower);
+        directory = new CatalogDirectory(config, view, leaders, copies, follower);
         admin = new AdminDispatcher(
                 self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls, copies.transfers());
 

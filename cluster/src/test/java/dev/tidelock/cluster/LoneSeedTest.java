@@ -92,7 +92,7 @@ class LoneSeedTest {
 
     @Test
     void aClusterThatAnEmptiedSeedFoundedStopsWhenAnOldServerReturns() throws IOException {
-        try (TestCluster cluster = foundTwice()) {
+        try (TestCluster cluster = foundTwiceAndMeet()) {
             assertThatThrownBy(() -> cluster.deploy("queue", QUEUE)).hasMessageContaining("by mistake");
 
             for (String server : List.of("a1", "d1", "e1")) {
@@ -107,11 +107,22 @@ class LoneSeedTest {
 
     @Test
     void anOperatorMayKeepTheSecondCluster() throws IOException {
-        try (TestCluster cluster = foundTwice()) {
+        try (TestCluster cluster = foundTwiceAndMeet()) {
             Backups.recoverAll(cluster);
             Waiting.sleep(LONGER_THAN_A_START);
             cluster.deploy("queue", QUEUE);
             assertThat(new TestClient(cluster, "queue", "in").put(8)).isEqualTo(TestClient.COMPLETED);
+        }
+    }
+
+    @Test
+    void theSecondClusterCallsNoPortUnknownUntilAnOperatorDeploysOnIt() throws IOException {
+        try (TestCluster cluster = foundTwice()) {
+            assertCallsNoPortUnknown(cluster);
+
+            cluster.deploy("other", QUEUE);
+            // Expected to fail, as the README's known issues say.
+            assertThatThrownBy(() -> assertCallsNoPortUnknown(cluster)).isInstanceOf(AssertionError.class);
         }
     }
 
@@ -126,6 +137,18 @@ class LoneSeedTest {
         cluster.wipe("a1");
         cluster.start("a1", "d1", "e1");
         cluster.awaitWhole();
+        return cluster;
+    }
+
+    private static void assertCallsNoPortUnknown(TestCluster cluster) {
+        for (String server : List.of("a1", "d1", "e1")) {
+            assertThatThrownBy(() -> cluster.member(server).directory().closedPort("queue", "out", null))
+                    .hasMessageContaining("lost its disk");
+        }
+    }
+
+    private TestCluster foundTwiceAndMeet() throws IOException {
+        TestCluster cluster = foundTwice();
         cluster.start("b1", "c1");
         Backups.awaitStop(cluster, 0, "by mistake");
         return cluster;

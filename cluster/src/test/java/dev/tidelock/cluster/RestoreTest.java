@@ -565,7 +565,7 @@ class RestoreTest {
     }
 
     @Test
-    void aForgottenShardThatReturnsDisplacesAnUnusedOneWithItsId() throws IOException {
+    void aCatalogThatWasRolledBackUnnoticedLeavesAForgottenShardItsId() throws IOException {
         String[] site = {"d1", "d2", "d3"};
         try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
             Backups.stop(cluster, SERVERS);
@@ -576,15 +576,14 @@ class RestoreTest {
             cluster.awaitWhole();
             cluster.deploy("queue", QUEUE, new PlacementRule("*", "d", "site", false));
             put(cluster, "queue", 1);
-            int id = cluster.shardOf("queue", "in").id();
             cluster.members().forEach(member -> member.admin().status(new Status(null)));
             Backups.stop(cluster, site);
             cluster.crash(SERVERS);
             Backups.rollBack(cluster, "backup", CATALOG, SERVERS);
             Backups.rollBack(cluster, "backup", VIEW, SERVERS);
             cluster.start("a1", "b1", "c1", "e1");
-            cluster.awaitStatus(
-                    status -> status.shards().stream().anyMatch(shard -> shard.id() == id && shard.leader() != null));
+            cluster.awaitStatus(status ->
+                    status.shards().stream().anyMatch(shard -> shard.id() >= 10_000 && shard.leader() != null));
 
             cluster.start(site);
             recover(cluster, 0, "a1");
@@ -612,7 +611,8 @@ class RestoreTest {
             assertThat(cluster.awaitStatus(status -> status.shards().size() == 5)
                             .shards())
                     .extracting(Status.ShardStatus::id)
-                    .containsExactly(1, 2, 3, 5, 6);
+                    .contains(1, 2, 3)
+                    .doesNotContain(4);
         }
     }
 }

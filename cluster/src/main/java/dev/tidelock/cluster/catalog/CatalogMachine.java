@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +29,8 @@ public final class CatalogMachine implements StateMachine {
 
     /** Hears of this copy's terms as leader, on the apply thread. */
     public interface Leading {
-        void began(CatalogMachine machine, long term);
+        /** With {@code restarted}, it is the first term since most copies restarted */
+        void began(CatalogMachine machine, long term, boolean restarted);
 
         void ended();
     }
@@ -97,7 +99,12 @@ public final class CatalogMachine implements StateMachine {
 
     @Override
     public void becameLeader(long term) {
-        leading.began(this, term);
+        becameLeader(term, OptionalLong.empty(), 0);
+    }
+
+    @Override
+    public void becameLeader(long term, OptionalLong vacantSinceNanos, long restartTerm) {
+        leading.began(this, term, restartTerm == term);
     }
 
     @Override

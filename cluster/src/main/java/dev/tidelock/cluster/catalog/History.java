@@ -89,7 +89,12 @@ public final class History {
 
     /** Whether the server has yet to show, since the latest mark, that its view is of this history. */
     public boolean awaits(String server) {
-        return !marks.isEmpty() && number(HEARD + server) < marks.lastEntry().getValue();
+        return number(HEARD + server) < latestMark();
+    }
+
+    /** Its version, or 0. */
+    public long latestMark() {
+        return marks.isEmpty() ? 0 : marks.lastEntry().getValue();
     }
 
     /** The version at which an operator last accepted what the shard may have lost, or 0. */

@@ -362,7 +362,7 @@ public final class Controller implements Copy.CatalogDuty {
     }
 
     @Override
-    public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number) {
+    public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number, boolean restarted) {
         ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofVirtual()
                 .uncaughtExceptionHandler((thread, thrown) -> {
                     // A ClusterException says that the lead was lost, and the next leader does the work.
@@ -406,7 +406,7 @@ public final class Controller implements Copy.CatalogDuty {
         threads.execute(() -> {
             boolean unlisted =
                     !view.get().copies(Shard.CATALOG).contains(config.self().id());
-            rollbacks.beginTerm(claims.watchers(Shard.CATALOG));
+            rollbacks.beginTerm(claims.watchers(Shard.CATALOG), restarted);
             if (unlisted) {
                 // After `recover` has started the catalog here, nobody would ask this server who leads it.
                 view.get().memberIds().forEach(server -> claims.announce(Shard.CATALOG, server));

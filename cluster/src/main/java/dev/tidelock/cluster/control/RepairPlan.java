@@ -21,19 +21,19 @@ final class RepairPlan {
 
     private static final int MOVES = 64;
 
-    /** After a recovery, new ids begin among so many, from this one on. */
-    private static final int IDS_AFTER_RECOVERY = 10_000;
+    /** After a mark, new ids begin among so many, from this one on. */
+    private static final int IDS_AFTER_MARK = 10_000;
 
     private RepairPlan() {}
 
     /**
-     * The ids that no shard has, rising. A catalog may have forgotten a shard, and even its servers. So one that was recovered goes
-     * on from an id that its version picks, which is random.
+     * The ids that no shard has, rising. A catalog that has restarted may have forgotten a shard, and even its servers, with no sign of
+     * it. So it goes on from an id that its latest mark picks, which is random. Only a new cluster's first shards always count from 1.
      */
     static PrimitiveIterator.OfInt freeIds(Catalog catalog, LiveServers liveServers) {
-        long recovery = catalog.history().recoveredAt(Shard.CATALOG);
-        int first =
-                recovery == 0 ? Shard.CATALOG + 1 : IDS_AFTER_RECOVERY + Math.floorMod(recovery, IDS_AFTER_RECOVERY);
+        long mark = catalog.history().latestMark();
+        boolean isNew = catalog.dataShards().isEmpty() && catalog.history().recoveredAt(Shard.CATALOG) == 0;
+        int first = mark == 0 || isNew ? Shard.CATALOG + 1 : IDS_AFTER_MARK + Math.floorMod(mark, IDS_AFTER_MARK);
         return IntStream.iterate(first, id -> id + 1)
                 .filter(id -> catalog.shards().get(id) == null && !liveServers.isStored(id))
                 .iterator();

@@ -46,6 +46,13 @@ public final class RivalWatch {
         });
     }
 
+    /** Whether the cluster may be such a second one, and no operator has taken it for the right one by deploying on it. */
+    public static boolean mayBeMistake(MemberConfig config, Catalog catalog) {
+        return config.founders().size() == 1
+                && (!config.standsAlone() || catalog.members().size() > 1)
+                && catalog.deployments().rows().isEmpty();
+    }
+
     static void stopIfNews(Edit edit, Greeting stranger) {
         if (edit.base().whyStopped() == null && isNews(stranger, edit.base())) {
             String reason =

@@ -77,12 +77,15 @@ final class Rollbacks {
         }
     }
 
-    /** Comes before all else in a term. A server that has followed a leader since its start, within this history, needs none of it. */
-    void beginTerm(Collection<String> waiting) {
+    /**
+     * Comes before all else in a term. A server that has followed a leader since its start, within this history, needs none of it,
+     * unless most copies have {@code restarted} meanwhile.
+     */
+    void beginTerm(Collection<String> waiting, boolean restarted) {
         callers.addAll(waiting);
         Catalog own = view.get();
         Catalog log = writer.committed();
-        if (!view.known() || (view.confirmed() && log.history().contains(own.version()))) {
+        if (!view.known() || (!restarted && view.confirmed() && log.history().contains(own.version()))) {
             return;
         }
         if (!own.clusterId().equals(log.clusterId())) {

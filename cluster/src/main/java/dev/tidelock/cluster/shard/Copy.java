@@ -66,7 +66,7 @@ public final class Copy implements LocalCopy {
 
     /** Starts the work of the catalog's leader for a term, and returns what ends it. Neither may block. */
     public interface CatalogDuty {
-        Runnable begin(CatalogMachine machine, Supplier<Group> group, long term);
+        Runnable begin(CatalogMachine machine, Supplier<Group> group, long term, boolean restarted);
     }
 
     /** @param cleared whether a shard may serve by the view, as {@link dev.tidelock.cluster.control.StartCheck} decides */
@@ -514,8 +514,8 @@ public final class Copy implements LocalCopy {
         private Runnable endDuty = () -> {};
 
         @Override
-        public void began(CatalogMachine catalog, long term) {
-            endDuty = context.duty().begin(catalog, Copy.this::group, term);
+        public void began(CatalogMachine catalog, long term, boolean restarted) {
+            endDuty = context.duty().begin(catalog, Copy.this::group, term, restarted);
             elected(term);
         }
 

@@ -49,7 +49,7 @@ public final class Catalogs {
     public static CatalogMachine machine() {
         return new CatalogMachine(new CatalogView(Catalog.EMPTY), new CatalogMachine.Leading() {
             @Override
-            public void began(CatalogMachine leader, long term) {}
+            public void began(CatalogMachine leader, long term, boolean restarted) {}
 
             @Override
             public void ended() {}

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,10 +67,36 @@ class RepairPlanTest {
 
     @Test
     void aRecoveredCatalogLeavesTheNextIdsToTheShardsThatItMayHaveForgotten() {
-        Catalog recovered = Catalogs.edited(Catalogs.crowd(1), edit -> edit.noteRecovered(Shard.CATALOG));
+        Catalog recovered = Catalogs.edited(Catalogs.crowd(1), edit -> {
+            edit.markBeyond(0);
+            edit.noteRecovered(Shard.CATALOG);
+        });
 
         assertThat(RepairPlan.freeIds(recovered, LiveServers.EVERYONE).nextInt())
                 .isBetween(10_000, 20_000);
+    }
+
+    @Test
+    void twoStartsFromOneCatalogGiveOutOtherIds() {
+        enrol(3, 3, 3, 4);
+
+        assertThat(RepairPlan.freeIds(catalog, LiveServers.EVERYONE).nextInt()).isEqualTo(4);
+        assertStartsGiveOutOtherIds(catalog);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void soDoTwoFromBeforeTheFirstShards() {
+        assertThatThrownBy(() -> assertStartsGiveOutOtherIds(Catalogs.crowd(3))).isInstanceOf(AssertionError.class);
+    }
+
+    private static void assertStartsGiveOutOtherIds(Catalog stored) {
+        assertThat(Stream.generate(() -> Catalogs.edited(stored, edit -> edit.markBeyond(0)))
+                        .limit(100)
+                        .map(started -> RepairPlan.freeIds(started, LiveServers.EVERYONE)
+                                .nextInt())
+                        .distinct())
+                .hasSizeGreaterThan(85);
     }
 
     @Test
