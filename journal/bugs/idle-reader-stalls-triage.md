@@ -11,6 +11,9 @@ suits the request (`Sightings`). One such request is examined before each pass. 
 
 **Failed attempt.** Not watching sources that a lower fragment holds. A reader behind overlapping filters then starved across a cut.
 
+**Still supposed.** An item that [costs too much to judge in a turn](large-put-gets-no-patience.md) counts as one that suits. So does one that a lower fragment holds. A reader that needs two partners for any item could otherwise
+starve. On paper it can so hold steps back in vain, but six shapes that were tried did not show that.
+
 **Test.** `IdleReaderTest`.
 
 **Cost.** One more search for each pass, while a request that has been passed waits behind an expression.

@@ -430,12 +430,15 @@ final class Waits {
     private Optional<Prospects.Candidate> guessFor(Lane lane, Patience limit) {
         Set<Prospects.Candidate> steps = new LinkedHashSet<>();
         try {
-            var _ = view.scope
-                    .prospects()
-                    .given(Ends.IDLE, endsThatPassed(lane).or(new Outlook(view)::ready), limit)
-                    .candidate(
-                            lane.end.viewIndex,
-                            step -> isWorthWait(lane, step) && steps.add(step) && steps.size() == view.size());
+            Prospects prospects =
+                    view.scope.prospects().given(Ends.IDLE, endsThatPassed(lane).or(new Outlook(view)::ready), limit);
+            if (!lane.end.kind().source()) {
+                // An item that waits for more partners than these has guesses of its own.
+                return prospects.leanCandidate(lane.end.viewIndex).filter(step -> isWorthWait(lane, step));
+            }
+            var _ = prospects.candidate(
+                    lane.end.viewIndex,
+                    step -> isWorthWait(lane, step) && steps.add(step) && steps.size() == view.size());
         } catch (Patience.RanOut _) {
             // Those found so far must do.
         }
