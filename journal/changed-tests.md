@@ -332,3 +332,5 @@ Each was checked by a model that did not write it, by reading unless a run is na
 | `verify`, deep groups | Justified: it could not read true histories. It shares the limit of depth with the engine. |
 | `SimulationTest`, `RepairTest`, `DeployTest`, `SilentWorkerTest`'s set-up, three fault scripts, `cases.txt` | As strict, or stricter. |
 | Three planted bugs (not run) | Two follow the code, and `release-holds-twice` now plants a real bug. |
+
+After that check, the oracle's excuses for a failing expression and for an unrelated firing were taken out. `TinyLimitsTest` runs both placements again, and is still skipped while it fails.

@@ -134,6 +134,6 @@ Later ranges found more. `SimulationTest` runs a seed or more of each row.
 | 2023137, 2025627, 2034042, 2048247 | A full disk had closed a buffer of the step. | The oracle's. It now reads both limits from the logs after each commit. |
 | 2024711 | `max-bytes` had been reached, and the leader had yet to hear that it no longer was. | The oracle's. A limit now counts for three more periods of the hosts' exchange. |
 | 2055891 | A `lossy` could pass its item only into a failing expression before a closed buffer. The reference would lose it, but no failure may drop an item silently. | The oracle's |
-| 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | The oracle's. It counts unrelated firings together only if none of the others is allowed alone. |
+| 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | Open. An excuse in the oracle was [judged too weak](changed-tests.md), and taken out again. |
 
 Firing the last kind together would turn such a refusal into a loss. It would need two step ids for one decision, and was not tried.

@@ -1,4 +1,4 @@
-# The takes of a step that was too large waited in silence
+# The takes of a step that was too large wait in silence (open)
 
 **Found by** a model that checked the limits against the rule that an enabled step fires or is refused. [An earlier fix](large-step-waits-unexplained.md) had told only `why`.
 
@@ -6,11 +6,9 @@
 
 **Cause.** Only a put could be refused for a step's size.
 
-**Fix.** A search that ends with no step refuses the takes of each step that it has passed over and that is still enabled. They go the way of takes whose search ran past its limit, which now carries a cause.
-The item stays. Beside a `lossy` one take is refused at a time, since the step may fit without it. `why` names the size even when the takes are gone.
+**Tried and undone.** A search that ended with no step refused the takes of each step that it had passed over. An independent model tester found two worse bugs in that.
+A `lossy` that fed the same port lost all its items, since no take could wait there (`large_step_costs_lossy_items`). And a library's reader replaced each refused take at once, over 100,000 times a second (`refused_takes_spin_readers`).
 
-**Cost.** While such an item waits at a merger, a take can be refused that a later item of another input would have served.
+**Left to try.** Give the size as the cause when such a take times out. Refusing one without a timeout needs libraries that end an iteration on it.
 
-**Still open.** A step between buffers has no request to refuse. Making its item a dead letter would condemn good items on small heaps, and a barrier has no one item to blame.
-
-**Tests.** `MemoryTest.theTakesOfAStepThatIsTooLargeAreRefusedAndItsItemStays`, and `large_step_waits_unexplained --fan 50`.
+**Test.** `MemoryTest` shows the wait.

@@ -187,14 +187,7 @@ final class SearchAutomaton implements Automaton {
         }
         search.reset();
         step.clear();
-        if (!undecided.isEmpty() && searchFromTakes(step)) {
-            return true;
-        }
-        OversizeSteps passedOver = oversize;
-        if (passedOver != null) {
-            passedOver.refuseTakes(seen, step);
-        }
-        return false;
+        return !undecided.isEmpty() && searchFromTakes(step);
     }
 
     /**
@@ -234,7 +227,7 @@ final class SearchAutomaton implements Automaton {
             step.clear();
             if (gaveUp) {
                 lastUndecidedTake = port;
-                step.refuseTake(port, Search.PAST_LIMIT);
+                step.leaveUndecided(port);
                 break;
             }
         }

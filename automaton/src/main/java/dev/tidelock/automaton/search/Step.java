@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,7 +27,7 @@ public final class Step {
     private final IntList reasons = new IntList();
     private final IntList partners = new IntList();
     private final IntList partnerChoices = new IntList();
-    private final Map<Integer, String> refusedTakes = new LinkedHashMap<>(0);
+    private final IntList undecided = new IntList();
     private final Map<Integer, Value> options = new HashMap<>(0);
     private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
     private boolean wantsOptions;
@@ -155,17 +154,17 @@ public final class Step {
         return fault;
     }
 
-    /** If no step was found: the take ports whose step, or the search for it, is past a limit, each with that cause. */
-    public Map<Integer, String> refusedTakes() {
-        return refusedTakes;
+    /** If no step was found: the take ports that may have one all the same, since their search ran past its limit. */
+    public int[] undecidedTakes() {
+        return undecided.toArray();
     }
 
-    void refuseTake(int port, String cause) {
-        refusedTakes.put(port, cause);
+    void leaveUndecided(int take) {
+        undecided.add(take);
     }
 
     void clear() {
-        refusedTakes.clear();
+        undecided.clear();
         Arrays.fill(values, 0, uses, null);
         uses = 0;
         reasons.clear();

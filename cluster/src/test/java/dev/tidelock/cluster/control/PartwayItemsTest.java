@@ -153,6 +153,8 @@ class PartwayItemsTest {
             0 | a->out | (a, q, out, late) { sync(q, b) JOIN } | (a, q, n, out, late) { sync(q, b) fifo1(a, n) JOIN }
             1 | in->a | (in, p, out, late) { fifo1(in, a) filter<"value">(in, b) sync(p, b) JOIN } | (in, out, late) { fifo1(in, a) sync(in, b) JOIN }
             1 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN }
+            0 | x->a | (in, out, late) { sync(in, x) fifo1(x, a) sync(x, b) JOIN } | (in, n, out, late) { sync(in, x) sync(n, x) fifo1(x, a) sync(x, b) JOIN }
+            1 | in->a | (in, p, out, late) { fifo1(in, a) transformer<"1">(in, f) filter<"value">(f, b) sync(p, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"2">(in, f) filter<"value">(f, b) JOIN }
             1 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) join<"value", "2s", 9>(a, b, out, late) }
             0 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) JOIN }
             """)

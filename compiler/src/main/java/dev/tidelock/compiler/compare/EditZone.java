@@ -50,8 +50,9 @@ final class EditZone {
         oldStations = old.stations(Hashes.of("old"));
         newStations = next.stations(Hashes.of("new"));
         known = new HashSet<>(oldStations.values());
-        oldReunions = new Reunions(old);
-        newReunions = new Reunions(next);
+        Set<Long> writers = old.putPorts.stream().map(graph::label).collect(Collectors.toSet());
+        oldReunions = new Reunions(old, writers);
+        newReunions = new Reunions(next, writers);
         pairStations();
         findRetimed();
         findReadersOfEdit();
@@ -102,7 +103,7 @@ final class EditZone {
 
     /** Whether its items would have to meet copies of themselves that the old connector has not made. */
     boolean lacksPartners(Profile profile, Profile heir) {
-        return newReunions.exceed(heir, oldReunions, profile);
+        return newReunions.differ(heir, oldReunions, profile);
     }
 
     /** As {@link #canBePassed}, for the writers that the old connector lacks, which an earlier one may have had. */

@@ -1,67 +1,50 @@
 package dev.tidelock.compiler.compare;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
 
-/** Finds the copies that forks behind a holder make of its items, and that those items will meet, in it or beyond it. */
+/** Finds the holders that lie between a fork and its join, and what feeds such joins. */
 final class Reunions {
-    private final Holders holders;
     private final FlowGraph graph;
+    private final BitSet combiners;
     private final BitSet beforeMeetings;
 
-    /** A digest of the ports whose items can get there, and by how many ways. */
-    private final long[] feeders;
-
-    /** The same for all the meetings ahead. */
+    /** A digest of the meetings in and beyond a vertex: which of the writers feed each input, and by how many ways. */
     private final long[] outlooks;
 
-    Reunions(Holders holders) {
-        this.holders = holders;
+    /** @param writers the labels of the put ports that count */
+    Reunions(Holders holders, Set<Long> writers) {
         graph = holders.graph;
-        beforeMeetings = graph.reach(holders.combiners.stream().boxed().toList(), Direction.UP);
-        feeders = holders.ways.digests(
-                Direction.UP,
-                vertex -> graph.edges(vertex, Direction.UP).isEmpty() ? graph.label(vertex) : FlowGraph.PLAIN);
+        combiners = holders.combiners;
+        beforeMeetings = graph.reach(combiners.stream().boxed().toList(), Direction.UP);
+        long[] feeders = holders.ways.digests(
+                Direction.UP, vertex -> writers.contains(graph.label(vertex)) ? graph.label(vertex) : FlowGraph.PLAIN);
         outlooks = holders.ways.digests(
-                Direction.DOWN, vertex -> holders.combiners.get(vertex) ? feeders[vertex] : FlowGraph.PLAIN);
+                Direction.DOWN, vertex -> combiners.get(vertex) ? feeders[vertex] : FlowGraph.PLAIN);
     }
 
-    /** Whether the heir counts on copies here that its forebear's items may lack. Finding those takes long, so the outlooks come first. */
-    boolean exceed(Profile heir, Reunions old, Profile forebear) {
+    /** Whether the heir's items must meet copies of themselves, at meetings that were fed otherwise for its forebear. */
+    boolean differ(Profile heir, Reunions old, Profile forebear) {
         return beforeMeetings.get(heir.vertex())
                 && outlooks[heir.vertex()] != old.outlooks[forebear.vertex()]
-                && !Multisets.containsOccurrences(old.copies(forebear.vertex()), copies(heir.vertex()));
+                && hasWayRound(heir.vertex());
     }
 
-    /** For each branch that leads round the holder: whose items take it, and what may drop them there. */
-    private Multiset<Long> copies(int holder) {
-        BitSet downstream = graph.reach(List.of(holder), Direction.DOWN);
-        BitSet leading = graph.reach(
-                downstream.stream().filter(holders.combiners::get).boxed().toList(), Direction.UP);
-        Multiset<Long> copies = HashMultiset.create();
-        for (Edge input : graph.edges(holder, Direction.UP)) {
+    private boolean hasWayRound(int holder) {
+        BitSet meetings = graph.reach(List.of(holder), Direction.DOWN);
+        meetings.and(combiners);
+        BitSet leading = graph.reach(meetings.stream().boxed().toList(), Direction.UP);
+        return graph.edges(holder, Direction.UP).stream().anyMatch(input -> {
             BitSet upstream = graph.reach(List.of(input.to()), Direction.UP, vertex -> vertex != holder);
-            upstream.stream()
-                    .forEach(fork -> graph.edges(fork, Direction.DOWN).stream()
-                            .filter(branch -> leading.get(branch.to()) && !upstream.get(branch.to()))
-                            .filter(branch -> !branch.equals(new Edge(holder, input.role())))
-                            .forEach(branch -> copies.add(Hashes.of(
-                                    feeders[fork],
-                                    shifts(branch, vertex -> leading.get(vertex) && !downstream.get(vertex))))));
-        }
-        return copies;
-    }
-
-    private long shifts(Edge branch, IntPredicate onTheWay) {
-        return graph.reach(List.of(branch.to()), Direction.DOWN, onTheWay).stream()
-                .filter(onTheWay.and(holders.shifters::get))
-                .mapToLong(graph::label)
-                .sum();
+            return upstream.stream()
+                    .boxed()
+                    .flatMap(fork -> graph.edges(fork, Direction.DOWN).stream())
+                    .anyMatch(branch -> leading.get(branch.to())
+                            && !upstream.get(branch.to())
+                            && !branch.equals(new Edge(holder, input.role())));
+        });
     }
 }

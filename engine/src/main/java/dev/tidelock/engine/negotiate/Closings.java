@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Prospects;
-import dev.tidelock.automaton.search.Search;
 import dev.tidelock.engine.commit.Coordinator;
 import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Custody;
@@ -300,7 +299,7 @@ final class Closings {
                 ? answerAside(view, request, index, question)
                 : question.answer(view.scope.prospects(), limit);
         if (chance instanceof Prospects.Chance.Undecided && !view.attempts.isAttempted(port.viewIndex)) {
-            negotiation.undecidedTakes.refuse(lane, index, Search.PAST_LIMIT);
+            negotiation.undecidedTakes.refuse(lane, index);
         }
         if (!(chance instanceof Prospects.Chance.NoCandidate)) {
             for (LiveEnd end : view.bufferEnds) {

@@ -184,7 +184,9 @@ final class Finder {
     }
 
     private void refuseUndecided() {
-        step.refusedTakes().forEach((port, cause) -> undecided.refuseFirstAt(view.end(port), cause));
+        for (int port : step.undecidedTakes()) {
+            undecided.refuseFirstAt(view.end(port));
+        }
     }
 
     private boolean holdsMuch() {

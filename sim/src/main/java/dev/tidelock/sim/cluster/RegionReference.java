@@ -9,7 +9,6 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
-import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.reference.Reference;
 import dev.tidelock.verify.reference.Request;
 import dev.tidelock.verify.reference.State;
@@ -97,26 +96,9 @@ final class RegionReference {
             State state = new State(Map.of(), contents);
             List<Step> steps = reference.steps(state, pending);
             return steps.stream()
-                            .anyMatch(step -> step.served().containsKey(asked)
-                                    && closed.stream().noneMatch(step.served()::containsKey)
-                                    && !leansOnAnotherStep(step, asked, steps))
-                    && closed.stream().noneMatch(place -> failsOnItsWayTo(place, state, pending));
+                    .anyMatch(step ->
+                            step.served().containsKey(asked) && closed.stream().noneMatch(step.served()::containsKey));
         });
-    }
-
-    /** Whether it includes an unrelated firing that is allowed alone. That one fires by itself, so its requests do not stay free. */
-    private static boolean leansOnAnotherStep(Step step, Request asked, List<Step> allowed) {
-        return step.parts().stream()
-                .filter(part -> !part.containsKey(asked))
-                .anyMatch(part -> allowed.stream()
-                        .anyMatch(other -> other.connected() && other.served().equals(part)));
-    }
-
-    /** No lossy may lose an item in place of a flow in which an expression fails, and that flow waits for the closed buffer. */
-    private boolean failsOnItsWayTo(Request closed, State state, List<Request> pending) {
-        Wiring wiring = reference.wiring();
-        return count(Primitive.Lossy.class) > 0
-                && reference.failsInAReadyFlow(state, pending, wiring.portNode(wiring.port(closed.port())));
     }
 
     private long count(Class<? extends Primitive> kind) {

@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -551,53 +550,26 @@ class MemoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "in=0 hub=0 out[3]=1 out[4]=2"})
-    void theTakesOfAStepThatIsTooLargeAreRefusedAndItsItemStays(String placement) {
-        Lockstep cluster = new Lockstep(
-                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + '\" + i + \"'\">(hub, out[i]) }",
-                placement);
-        cluster.shards().forEach(shard -> cluster.host(shard).engine.admin().limitMemory(20 * MEBIBYTE, 0));
-        List<Service> readers = each(20, index -> cluster.open("out[" + index + "]"));
-        cluster.open("in").put(text(1_000_000));
-
-        for (String refusal : List.of("1 refused", "2 refused")) {
-            readers.forEach(Service::take);
-            assertThat(readers).allSatisfy(reader -> {
-                assertThat(reader.hears()).containsExactly(refusal);
-                assertThat(reader.lastRefusal).endsWith("all that its servers' heaps allow");
-            });
-        }
-
-        readers.getFirst().take();
-        cluster.run(200);
-        cluster.shards().forEach(shard -> cluster.host(shard).engine.admin().limitMemory(100 * MEBIBYTE, 0));
-        readers.stream().skip(1).forEach(Service::take);
-        cluster.run(200);
-        assertThat(completions(readers)).isEqualTo(20);
-    }
-
-    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStepThatIsTooLargeIsExplainedAndFiresOnceItFits(boolean shareGrows) {
         Lockstep cluster = new Lockstep(
-                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 { transformer<\"value + '\" + i + \"'\">(hub, m[i]) fifo1(m[i], out[i]) } }",
+                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + '\" + i + \"'\">(hub, out[i]) }",
                 "");
         Admin admin = cluster.host(0).engine.admin();
         admin.limitMemory(20 * MEBIBYTE, 10 * MEBIBYTE);
+        List<Service> readers = each(20, index -> cluster.open("out[" + index + "]"));
         cluster.open("in").put(text(1_000_000));
+        readers.forEach(Service::take);
         cluster.run(50);
-        var sink = admin.report().getFirst().ends().stream()
-                .filter(end -> end.kind() == End.Kind.PUSH && end.name().contains("m[1]"))
+        int region = admin.report().getFirst().ends().stream()
+                .filter(end -> end.name().equals("out[1]"))
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow()
+                .region();
         List<Explanation> answers = new ArrayList<>();
-        admin.why(1, sink.region(), 0, End.Kind.PUSH, sink.name(), answers::add);
+        admin.why(1, region, 0, End.Kind.TAKE, "out[1]", answers::add);
         cluster.run(50);
-        LongSupplier served = () -> admin.report().getFirst().ends().stream()
-                .filter(end -> end.kind() == End.Kind.PUSH && end.region() == sink.region())
-                .mapToLong(end -> end.flowed())
-                .sum();
-        assertThat(served.getAsLong()).isZero();
+        assertThat(completions(readers)).isZero();
 
         if (shareGrows) {
             admin.limitMemory(100 * MEBIBYTE, 0);
@@ -606,7 +578,7 @@ class MemoryTest {
         }
         cluster.run(50);
 
-        assertThat(served.getAsLong()).isEqualTo(20);
+        assertThat(completions(readers)).isEqualTo(20);
         assertThat(answers.getFirst().causes())
                 .extracting(Explanation.Cause::name)
                 .containsExactly(

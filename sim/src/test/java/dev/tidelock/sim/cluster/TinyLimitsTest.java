@@ -214,7 +214,7 @@ class TinyLimitsTest {
         assertThat(out.taken).hasSize(150);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the README's known issues say, and skipped while it does. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             100 | sync(in, y) fifo<999>(y, x) filter<"value.lap == 1">(x, out) filter<"value.lap == 0">(x, w) GROW(w, y)
@@ -222,15 +222,16 @@ class TinyLimitsTest {
             1 | fifo<999>(in, x) GROW(x, y) filter<"value.n < 99">(y, a) filter<"value.n == 99">(y, b) fifo<999>(a, c) fifo<999>(b, d) syncdrain(c, d) sync(c, out)
             """)
     void itemsThatGrowAreNotHeldBackWhereNoReaderCouldHelp(int expected, String body) {
+        List<Long> completions = new ArrayList<>();
         for (String placement : List.of("", "in=0 x=1 y=0 out=2")) {
             Limited shard = grow(body, placement);
 
             Service out = shard.read("out");
             shard.pass(1500, () -> {});
-
-            // It is skipped for as long as it fails.
-            assumeThat(out.completions()).as(placement).isEqualTo(expected);
+            completions.add(Long.valueOf(out.completions()));
         }
+
+        assumeThat(completions).containsOnly((long) expected);
     }
 
     @Test
