@@ -56,7 +56,7 @@ spec:
                 matchLabels: {app: tidelock}
       containers:
         - name: server
-          image: tidelock:0.4.0
+          image: tidelock:0.5.0
           args:
             - server
             - --id=$(POD)
