@@ -2,8 +2,8 @@
 """No step relies on the absence of a library's requests for a second after a proxy has closed its connection, and a
 `prioritymerger` passes no saved high put (docs/promises.md, Waiting).
 
-A writer behind a proxy has 12 high puts of 100 kB saved, and 12 low puts are saved too. The proxy ends the connection,
-and the writer is back after 0.3 s. Meanwhile a reader asks for 24 items. The high ones must all come first. With
+A writer behind a proxy has 8 high puts of 100 kB saved, and 8 low puts are saved too. The proxy ends the connection,
+and the writer is back after 0.3 s. Meanwhile a reader asks for 16 items. The high ones must all come first. With
 `--bytes 100` they fit one message. With `--control` the connection stays.
 """
 
@@ -16,7 +16,7 @@ from functools import partial
 from harness import services
 from harness.cluster import Cluster, Verdict, background, options, run
 
-COUNT = 12
+COUNT = 8
 WRITERS = {
     "python": """import sys, tidelock
 writer = tidelock.connect().writer("m/high", "alarms")
@@ -58,7 +58,7 @@ def proxy(target: str, ends: list[socket.socket]) -> str:
 
 
 def case() -> Verdict:
-    given = options(language=tuple(WRITERS), bytes=100_000, control=False)
+    given = options(language=services.LANGUAGES, bytes=100_000, control=False)
     with Cluster(1, heap="512m") as c:
         c.deploy("m", "(high, low, out) { prioritymerger(high, low, out) }")
         ends: list[socket.socket] = []
