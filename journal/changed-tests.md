@@ -334,3 +334,23 @@ Each was checked by a model that did not write it, by reading unless a run is na
 | Three planted bugs (not run) | Two follow the code, and `release-holds-twice` now plants a real bug. |
 
 After that check, the oracle's excuses for a failing expression and for an unrelated firing were taken out. `TinyLimitsTest` runs both placements again, and is still skipped while it fails.
+
+## From 40fe8380 to 01152f42
+
+These were checked by a model that did not write them, by reading alone. No row of `cases.txt` left or went from `fixed` to `open`.
+
+| Test | Verdict |
+|---|---|
+| `RestoreTest.noNewShardTakesTheId…` (b8660619) | **Weaker, justified only in part.** New ids may now be random. But in a run where they are, it passes without the check for stored ids, and no unit test has that check. `RepairPlanTest` needs a case in which the next id `isStored`. |
+| `RestoreTest`, the forgotten shard | Justified: its ids no longer clash, and it still takes the item. A clash remains possible, and has only `NamesakesTest`, with no cluster. |
+| `RepairPlanTest` | As strict. Its set-up adds the mark that now picks the id. |
+| `ForksTest` (2ef464eb) | Stricter: the old expected failure is asserted, on real logs. A fork with different terms still goes unnoticed, and has no expected failure. |
+| `HaltTest`, `MemoryTest`'s sleeping part (9802cb13) | As strict, and stricter. |
+| `MemoryTest`'s large steps, `large_step_waits_unexplained` (d6327b2a) | Weaker, justified by [undoing a fix](bugs/large-step-leaves-takes-waiting.md), and as they were before it. **But the bug is open, and its test was deleted** where it should be expected to fail. What remains asserts the wait. |
+| `RegionReference` | Stricter. Two excuses are gone. |
+| `SimulationTest`, 2038526 and 2045698 | Justified: they passed only by one of those excuses. As skips, they hide any other failure of those seeds, and nothing fails once the bug is fixed. |
+| `TinyLimitsTest` | Stricter, since both placements run. It is still a skip, so that half of the last verdict stands. |
+| `emptied_seed_founds_again`, `forgotten_shard_gets_namesake` | Stricter. A row of each became `fixed` with the same workload and verdict. The new `--deploy` is `open`. |
+| `proxy_reset_passes_priority` (29a93cfe) | **Weaker without justification** for Python and TypeScript: 8 puts, down from 12, fit one of their messages of 1 MiB, and the bug needs several. As strict for Java, which its row now runs. |
+| `LoneSeedTest`, `IdleReaderTest`, `PartwayItemsTest`, `guards.txt` | Stricter, by new cases. |
+| `CensusTest`, `RoomTest`, `Catalogs`, `Lockstep`, `Machine` | As strict. They follow signatures, or keep their defaults. |
