@@ -35,3 +35,15 @@ For c288c985 the host was busy. Each cell has p50 and p99 in ms, and then the se
 | 3 | 33; 124; 9 | 30; 75; 4 |
 
 Only the last was held. The three calm runs took 1,649 s of processor time before, and 1,652 and 1,671 s after, so these runs show no cost, and rule out little.
+
+## With absent rivals, and waits that judge items
+
+For 01152f42, in the same form. The host was busy during the first pair.
+
+| Run | 0.4.0 | Held | With the fixes | Held |
+|---|---|---|---|---|
+| 1 | 112; 24,642; 402 | No | 44; 166; 197 | No |
+| 2 | 29; 77; 4 | Yes | 28; 73; 3 | No: the slowest client's p99 was 281 ms |
+| 3 | 25; 68; 2 | Yes | 27; 67; 4 | Yes |
+
+The calm runs took 1,679 and 1,809 s of processor time before, and 1,770 and 1,793 s after. No run had a violation.

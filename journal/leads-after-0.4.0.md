@@ -15,8 +15,17 @@
 | The clients again | Three libraries over TLS with tokens of 9 s, under kills, moves and cuts | 10 |
 | Halts, level 2, patience and first items | A rolling upgrade from 0.4.0 through `upgrade --finish`, with backups and restores | 4 |
 | Closing writers, leases and the catalog's recovery | A mixed cluster with backups and 300 erased workers | 4 |
+| The core again, with a record | 274,000 operations in 23 rounds of faults; 25,000 rounds of random cut connectors; 8,000 timers, none early | 4 |
+| Changes, blame, long numbers, and libraries across releases | Dead letters in 11 layouts; relays under partitions | 10 |
+| Upgrades with credentials, and small heaps | 69,000 operations from 0.4.0 and back, with a kill in `upgrade --finish`; five restores with kills | 2 |
+| The fixes of partners, dead ways and closing writers | 2,660 items through eight frozen ways | 8 |
+| The fixes of handovers, refusals and leases | Three `lossy` shapes under upkeep and kills, also beside 0.4.0 | 2 |
+| The second fix of partners, and a proxy's reset | 600 items through 12 resets of each reader | 5 |
+| The fixes of timers, order and patience | 1,600 timers, none early; 966 steps of router trees in order | 2 |
 
 Each bug has a page in [bugs/](bugs), or a line in the README. Many were caused by fixes.
+
+Real servers of 0.4.0 rolled to 0.5.0, back, forward and through `upgrade --finish`, under load and kills. The record of that one run was clean.
 
 ## The model of admin calls
 
@@ -59,3 +68,12 @@ These are from reading, unless a row says otherwise.
 | `restore`, `recover` | Neither says that it lost the kept outcomes of undeployed connectors. | Undeploy with a kept take first. |
 | The record | Seen once each: two short takes in a ring were refused 7 s after a fault, and a connector with 700 KB items stood for 7.6 s. | Record on quiet cores. |
 | A lost reading shard | Seen once: eight short puts came though they were not acknowledged. They were probably `unknown`. | Log the answers. |
+| `Rollout.install` | A change that was recorded under large heaps is not weighed again after a restart with small ones, and may kill servers. | Restart in a change of 600,000 open groups. |
+| Libraries' iterators | They replace a take that is refused for the search's limit at once, and drop its cause. | Iterate at such a port. |
+| `ParkedSessions.eraseNote` | It may clear a client's note while a lower seq is still parked. | Let the higher one expire in a change, and fail over. |
+| `Open.withdraw` | It keeps the generation, so a delayed stream may act after `close()`. | Hold an opening back in a proxy. |
+| A proxy's reset | A change or move within its one second may drop the wait. | Reset just before a deploy. |
+| `Table.deadlineNanos` | Two changes in a row may cost a lease the time that it was given back. | Change twice with a short lease. |
+| A step that is too large | Seen once: a `lossy` before it drops a stored item once its takes have timed out. | `fifo`, `lossy`, 50 transformers. |
+| `Lineage` | A copy of the catalog on 0.4.0 may drop its new fields in a snapshot. | Change twice in a mixed cluster. |
+| `ArbitraryChangesTest` | It does not ask which item a partner is, and testers found nine bugs there. | Give it that check. |

@@ -137,3 +137,5 @@ Later ranges found more. `SimulationTest` runs a seed or more of each row.
 | 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | Open. An excuse in the oracle was [judged too weak](changed-tests.md), and taken out again. |
 
 Firing the last kind together would turn such a refusal into a loss. It would need two step ids for one decision, and was not tried.
+
+Mixed seeds 3,100,000 to 3,119,999 all passed on c8abb455.

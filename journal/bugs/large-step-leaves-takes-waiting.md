@@ -11,4 +11,4 @@ A `lossy` that fed the same port lost all its items, since no take could wait th
 
 **Left to try.** Give the size as the cause when such a take times out. Refusing one without a timeout needs libraries that end an iteration on it.
 
-**Test.** `MemoryTest` shows the wait.
+**Test.** `MemoryTest.theTakesOfAStepThatIsTooLargeHearOfIt` is expected to fail.

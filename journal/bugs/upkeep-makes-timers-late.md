@@ -40,3 +40,5 @@ As leader, it shortens each delay, lease and wait of a `join` by what was lost a
 A server knows only that a time had been reached when the news came. So a timer is late by one message's way for each change of shard, and by one commit after any number of handovers.
 A copy that has restarted, or whose part has been changed, cannot make up for earlier handovers. The pause before a job's retry is not made up for, since its row lacks when it began.
 `UpkeepTest.whichIsNeverTooMuch` is expected to fail.
+
+An independent model tester measured what remains, with 14 handovers between sites 40 ms apart (`handovers_still_delay_timers`). A retry was 1.4 to 1.5 s late, and so was a `delay` after a purge. Without the purge it was 31 ms.

@@ -77,6 +77,29 @@ class RepairPlanTest {
     }
 
     @Test
+    void noNewShardGetsAnIdOfWhichAServerHasFiles() {
+        enrol(3, 3, 3, 4);
+        var servers = new LiveServers() {
+            @Override
+            public boolean present(String server) {
+                return true;
+            }
+
+            @Override
+            public boolean canTake(String server, Shard shard) {
+                return true;
+            }
+
+            @Override
+            public boolean isStored(int shard) {
+                return shard == 4;
+            }
+        };
+
+        assertThat(RepairPlan.freeIds(catalog, servers).nextInt()).isEqualTo(5);
+    }
+
+    @Test
     void twoStartsFromOneCatalogGiveOutOtherIds() {
         enrol(3, 3, 3, 4);
 

@@ -8,6 +8,7 @@ import static dev.tidelock.sim.cluster.Loads.each;
 import static dev.tidelock.sim.cluster.Loads.text;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.search.Step;
@@ -547,6 +548,22 @@ class MemoryTest {
 
         assertThat(writer.hears()).containsExactly("1 refused", "2 completed");
         assertThat(reader.completions()).isZero();
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void theTakesOfAStepThatIsTooLargeHearOfIt() {
+        Lockstep cluster = new Lockstep(
+                "(in, out[1..20]) { fifo1(in, hub) for i = 1..20 transformer<\"value + '\" + i + \"'\">(hub, out[i]) }",
+                "");
+        cluster.host(0).engine.admin().limitMemory(20 * MEBIBYTE, 0);
+        List<Service> readers = each(20, index -> cluster.open("out[" + index + "]"));
+        cluster.open("in").put(text(1_000_000));
+        readers.forEach(Service::take);
+
+        var heard = readers.getFirst().hears();
+
+        assertThatThrownBy(() -> assertThat(heard).containsExactly("1 refused")).isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
