@@ -90,9 +90,10 @@ final class AwaitedClients {
                 parked.put(note.lane(), new Absence(port.region.context, () -> endParked(note.lane())));
             }
         }
+        port.lanes().forEach(this::noteOpening);
     }
 
-    /** A client that was parked has its lane now, and is awaited there. */
+    /** A client that was parked has its lane now, and is awaited there unless that has its requests. */
     void noteOpening(ClientLane lane) {
         if (!parked.isEmpty()) {
             int hash = hash(lane.ledger.client());

@@ -8,6 +8,7 @@ import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.PartStore;
+import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Operation;
@@ -73,8 +74,9 @@ public final class ParkedSessions {
         private final Caller caller;
         private final Supplier<Session> opener;
         private final List<Consumer<Session>> calls = new ArrayList<>();
+        private final Chore noting = new Chore(context.sweeping::add, this::saveNote);
         private long bytes;
-        private long notedSeq;
+        private long lastSeq;
         private boolean closed;
         private long shortestTimeoutNanos = LONGEST_TIMEOUT_NANOS;
         private Timers.@Nullable Timer expiry;
@@ -197,26 +199,29 @@ public final class ParkedSessions {
                 parkedBytes += CALL_BYTES + extraBytes;
                 // Large sessions give way early, so that a flood of puts leaves room for a take.
                 if (parkedBytes + bytes > MOST_BYTES) {
+                    saveNote();
                     turnAway();
                 }
             }
         }
 
-        /** Only a stream has a second request, and it says itself when it is back. */
         private void noteRequest(long seq) {
-            if (notedSeq == 0
-                    && seq > 0
-                    && parked.contains(this)
-                    && part.savesAt(port.end().name())) {
-                notedSeq = seq;
-                if (seq > note() && port.generations().notes().size() < Limits.CLIENTS_PER_PORT) {
-                    setNote(seq);
-                }
+            if (seq > lastSeq && part.savesAt(port.end().name())) {
+                lastSeq = seq;
+                noting.schedule();
+            }
+        }
+
+        private void saveNote() {
+            if (parked.contains(this)
+                    && lastSeq > note()
+                    && port.generations().notes().size() < Limits.CLIENTS_PER_PORT) {
+                setNote(lastSeq);
             }
         }
 
         private void eraseNote() {
-            if (notedSeq != 0 && notedSeq == note()) {
+            if (note() != 0 && lastSeq >= note()) {
                 setNote(0);
             }
         }

@@ -95,6 +95,21 @@ class SentAwayTest {
         assertThat(writer.completions()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 3", "3, 2"})
+    void ofParkedTakesOnlyThoseAreAwaitedThatTheOldPartHasNotSaved(int parked, int completions) throws IOException {
+        cluster.open("out").takeAll(2);
+        Change change = cluster.change(TAP, "in=1 out=2").through(Change.Step.FREEZE);
+        cluster.open("out").takeAll(parked);
+        cluster.run(5);
+        cluster.restart(2);
+        change.finish();
+        Service writer = cluster.open("in");
+        writer.putAll(List.of(item(1), item(2), item(3)));
+        cluster.run(2000);
+        assertThat(writer.completions()).isEqualTo(completions);
+    }
+
     @Test
     void aStreamIsNotNamedAfterAHandoverWasCalledOff() {
         cluster.host(0).engine.beginHandover(() -> {});
