@@ -1,6 +1,6 @@
 # A transformer before a filter widened a fork unnoticed
 
-**Found by** an independent model tester of [the second fix](wider-fork-skews-join.md) (`edited_flag_skews_join`).
+**Found by** an independent model tester of [the second fix](wider-fork-skews-join.md) (`wider_fork_skews_join --way flag`).
 
 **Cause.** That fix compared the ways round a holder by their ports and filters, and so was still a list of objections.
 

@@ -114,14 +114,15 @@ final class CarryOver {
             Holder heir = match.heir();
             Position position = isKept(holder) ? match.position().cleared() : match.position();
             Lineage.Suspects own = present.suspectsIn(name);
-            boolean barred = position.isPartway(Set.of());
+            boolean barred = position.isPartway(Set.of()) || (!isKept(holder) && succession.lacksPartners(match));
             heirs.put(
                     name,
                     heir == null || barred
                             ? Lineage.GONE
                             : heir.slots().getFirst().name());
             heirs.remove(name, name);
-            if (heir != null && position.isPartway(Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of())))) {
+            Set<EditKind> past = Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of()));
+            if (heir != null && (barred || position.isPartway(past))) {
                 notes.accept("any dead letters from %s%s could not be retried afterwards [--keep '%s']"
                         .formatted(
                                 name(holder),

@@ -77,8 +77,8 @@ final class ItemHistories {
         if (position.isPartway(pasts.get(holder))) {
             return "the change lies ahead of items that may be from before a change behind them";
         }
-        if (!position.equals(Position.APART) && !holder.register() && succession.lacksPartners(holder)) {
-            return "would lie between a fork and its join, where its items would have no partners";
+        if (succession.lacksPartners(match)) {
+            return "would lie between a fork and its join, where its items may have no partners";
         }
         boolean passed = (editBehind && succession.canBePassed(holder, false))
                 || (earlierEdit && succession.canBePassed(holder, true));

@@ -2,6 +2,8 @@ package dev.tidelock.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -11,10 +13,19 @@ class ArbitraryChangesTest {
 
     @Test
     void everyHeldItemEndsAsOneOfItsConnectorsWouldEndIt() {
+        judge(Sketch::aroundQueue, EDITS / 4);
+    }
+
+    @Test
+    void alsoWhereItWaitsForAPartner() {
+        judge(Sketch::aroundMeeting, EDITS / 5);
+    }
+
+    private void judge(Function<Random, Sketch> first, int leastCarried) {
         int carried = 0;
         int retried = 0;
         for (int seed = 0; seed < EDITS / Ordeal.EDITS; seed++) {
-            var ordeal = new Ordeal(seed);
+            var ordeal = new Ordeal(seed, first);
             assertThat(ordeal.unexplained()).as("seed %d: %s", seed, ordeal).isEmpty();
             carried += ordeal.carried;
             retried += ordeal.retried;
@@ -22,7 +33,7 @@ class ArbitraryChangesTest {
 
         LoggerFactory.getLogger(getClass())
                 .info("{} of {} edits carried items, and {} letters went back", carried, EDITS, retried);
-        assertThat(carried).isGreaterThan(EDITS / 4);
+        assertThat(carried).isGreaterThan(leastCarried);
         assertThat(retried).isPositive();
     }
 }

@@ -62,6 +62,11 @@ final class Career {
         return runs.stream().flatMap(run -> run.taken.stream()).toList();
     }
 
+    /** Those since the first change. */
+    Stream<Meeting> meetings() {
+        return runs.stream().skip(1).flatMap(run -> run.meetings.stream());
+    }
+
     /** Returns whether it was accepted. */
     boolean change(Definition next) {
         var inheritance = new Inheritance(stocks(), layout, running, next);

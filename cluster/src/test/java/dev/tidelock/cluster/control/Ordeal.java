@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,9 +62,9 @@ final class Ordeal {
     /** The era of that witness. */
     private int witnessEra;
 
-    Ordeal(long seed) {
+    Ordeal(long seed, Function<Random, Sketch> first) {
         random = new Random(Long.hashCode(seed * 0x9E3779B97F4A7C15L));
-        Sketch sketch = new Sketch(random);
+        Sketch sketch = first.apply(random);
         career = new Career(Bequest.define(sketch.connector()), random);
         begin(sketch);
         for (int edit = 0; edit < EDITS; edit++) {
@@ -84,9 +85,14 @@ final class Ordeal {
                 story.append(count == 0 ? "" : "\n  retried " + career);
             }
         }
+        // Only later items show that a held one has no partner of its own.
+        if (career.run().hasChannelWithTwoInputs()) {
+            feed(2);
+        }
         boolean rests = drain(career.run(), new ArrayDeque<>());
         List<Sighting> seen = sightings(career.taken());
         items.stream().filter(item -> judged.contains(item.name)).forEach(item -> claim(item, seen, rests));
+        career.meetings().forEach(this::claim);
         for (int tries = 0; tries < MOST_WITNESSES && !claims.isEmpty(); tries++) {
             hearWitnesses(tries);
         }
@@ -190,6 +196,18 @@ final class Ordeal {
                             new Claim(List.of(item, later), run -> isOutOfOrder(port, run, excused.contains(port))));
                 }
             }
+        }
+    }
+
+    /** A witness may have any other items around the two, so this rules out only partners that no connector gives each other. */
+    private void claim(Meeting meeting) {
+        List<Item> partners = items.stream()
+                .filter(item -> item.name == meeting.first() || item.name == meeting.second())
+                .toList();
+        if (retried == 0 && partners.stream().anyMatch(item -> judged.contains(item.name))) {
+            claims.put(
+                    meeting.toString(),
+                    new Claim(partners, _ -> eras.get(witnessEra).meetings.contains(meeting)));
         }
     }
 

@@ -155,6 +155,12 @@ class PartwayItemsTest {
             1 | x->y | (in, out, late) { transformer<"1">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN } | (in, out, late) { transformer<"2">(in, x) fifo1(x, y) transformer<"3">(y, a) sync(y, b) JOIN }
             0 | x->a | (in, out, late) { sync(in, x) fifo1(x, a) sync(x, b) JOIN } | (in, n, out, late) { sync(in, x) sync(n, x) fifo1(x, a) sync(x, b) JOIN }
             1 | in->a | (in, p, out, late) { fifo1(in, a) transformer<"1">(in, f) filter<"value">(f, b) sync(p, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"2">(in, f) filter<"value">(f, b) JOIN }
+            1 | in->a | (in, out, late) { fifo1(in, a) filter<"value < 1">(in, b) JOIN } | (in, out, late) { fifo1(in, a) filter<"value < 2">(in, b) JOIN }
+            1 | a->out | (a, out, late) { filter<"value">(a, b) JOIN } | (a, out, late) { sync(a, b) JOIN }
+            1 | in->a | (in, o) { fifo1(in, a) fifo1(in, f) lossy(f, b) syncdrain(a, b) sync(a, o) } | (in, o) { fifo1(in, a) fifo1(in, f) sync(f, b) syncdrain(a, b) sync(a, o) }
+            1 | in->a | (in, out, late) { fifo1(in, a) transformer<"1">(in, f) filter<"value">(f, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"2">(in, f) filter<"value">(f, b) JOIN }
+            0 | in->a | (in, o, late) { fifo1(in, a) transformer<"1">(in, b) JOIN filter<"value">(out, o) } | (in, o, late) { fifo1(in, a) transformer<"2">(in, b) JOIN filter<"value">(out, o) }
+            0 | in->a | (in, ok, o, late) { fifo1(in, a) sync(in, b) JOIN filter<"value.a">(out, x) sync(x, o) syncdrain(x, ok) } | (in, ok, o, late) { fifo1(in, a) sync(in, b) JOIN filter<"value.b">(out, x) sync(x, o) syncdrain(x, ok) }
             1 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) join<"value", "2s", 9>(a, b, out, late) }
             0 | a->b | (a, out, late) { delay<"1m", 9>(a, b) JOIN } | (a, out, late) { delay<"1s", 9>(a, b) JOIN }
             """)
@@ -259,6 +265,17 @@ class PartwayItemsTest {
                         .lineage()
                         .wayBack("x->y", 1, null, 3))
                 .isEmpty();
+    }
+
+    @Test
+    void aLetterDoesNotGoBackToBetweenANewForkAndItsJoin() {
+        String text = "main(in, out%s fifo<9>(in, x) fifo<8>(p, y) binop<\"a + b\">(x, y, out) }";
+
+        Inheritance change =
+                withLetters(text.formatted(", p) {"), text.formatted(") { " + SCALE + "(in, p)")).inheritance;
+
+        assertThat(change.lineage().wayBack("in->x", 1, null, 2)).isEmpty();
+        assertThat(change.restarts()).anyMatch(note -> note.contains("--keep 'in->x'"));
     }
 
     @Test

@@ -21,11 +21,13 @@ import dev.tidelock.verify.reference.Step;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class Reenactment {
     final List<Request> acknowledged = new ArrayList<>();
     final List<Exit> taken = new ArrayList<>();
     final List<Exit> setAside = new ArrayList<>();
+    final Set<Meeting> meetings = new LinkedHashSet<>();
 
     private final Connector connector;
     private final Reference reference;
@@ -123,6 +126,7 @@ final class Reenactment {
         acknowledged.clear();
         taken.clear();
         setAside.clear();
+        meetings.clear();
     }
 
     /**
@@ -177,6 +181,7 @@ final class Reenactment {
         state.buffers().keySet().stream()
                 .filter(buffer -> step.wires().get(reference.wiring().outputs(buffer)[0]))
                 .forEach(this::advance);
+        Meeting.in(step, reference.wiring()).forEach(meetings::add);
         state = step.next();
         step.served().forEach((request, value) -> {
             if (request.value() == null) {

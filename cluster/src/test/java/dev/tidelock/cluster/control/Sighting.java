@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a port got of one item in one value. A value is a list of <i>traces</i>. Each has a digit that filters read, a capital
@@ -27,6 +28,13 @@ record Sighting(String port, char item, List<String> marks, int waited) {
     /** Whether any expression of a {@link Sketch} fails on it. */
     static boolean mayBeBad(Value value) {
         return value.toString().startsWith("[\"2");
+    }
+
+    /** Of each trace in turn. */
+    static Stream<Character> items(Value value) {
+        return TRACE.matcher(value.toString())
+                .results()
+                .map(trace -> trace.group(1).charAt(0));
     }
 
     static List<Sighting> in(String port, Value value) {

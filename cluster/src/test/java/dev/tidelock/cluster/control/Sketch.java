@@ -69,7 +69,8 @@ final class Sketch {
             Map.entry("spout", List.of("syncspout")),
             Map.entry("drain", List.of("syncdrain", "syncdrain", "syncdrain", "asyncdrain")),
             Map.entry("pair", List.of(pairing('l', 'r'), pairing('l', 's'), "prioritymerger")),
-            Map.entry("join", List.of(join(1), join(5))),
+            Map.entry("join", List.of(join(2, 1), join(2, 5))),
+            Map.entry("group", List.of(join(1, 1), join(1, 5))),
             Map.entry("jobs", List.of(jobs(1, 1), jobs(5, 1), jobs(1, 2))));
 
     /** Each leads from {@code a} to {@code b}, as lines of a family, its inputs and its outputs. {@code ?} is any node. */
@@ -106,6 +107,19 @@ final class Sketch {
             "queue ? ?",
             "expression ? ?");
 
+    /** One of each: the way to a fork, what feeds the second lane, the two lanes, and their meeting. */
+    private static final List<List<String>> AROUND_MEETING = List.of(
+            List.of("sync i a", "expression i a", "queue i a", "sync i a; sync j a"),
+            List.of(
+                    "sync a b",
+                    "expression a b",
+                    "sync j b",
+                    "expression a b; sync j b",
+                    "sync i b",
+                    "expression a f; expression f b"),
+            List.of("queue a c; queue b d", "queue a c; sync b d", "queue a c; queue b e; expression e d"),
+            List.of("pair c,d o", "drain c,d -; sync c o", "group c,d o,out"));
+
     private static final Map<String, Primitive> PRIMITIVES = new ConcurrentHashMap<>();
 
     private record Line(String component, List<String> inputs, List<String> outputs) {
@@ -136,14 +150,14 @@ final class Sketch {
 
     private final Random random;
     private final List<Line> lines = new ArrayList<>();
+
+    /** The lines of each part {@link #AROUND_MEETING}, until there has been an edit that did not just draw some again. */
+    private final Map<Integer, List<Line>> parts = new HashMap<>();
+
     private int names;
 
-    Sketch(Random random) {
+    private Sketch(Random random) {
         this.random = random;
-        lines.add(new Line(any(QUEUES), List.of("in0"), List.of("out0")));
-        for (int more = 1 + random.nextInt(3); more > 0; more--) {
-            grow();
-        }
     }
 
     private Sketch(Sketch before) {
@@ -152,8 +166,38 @@ final class Sketch {
         lines.addAll(before.lines);
     }
 
+    static Sketch aroundQueue(Random random) {
+        Sketch sketch = new Sketch(random);
+        sketch.lines.add(new Line(sketch.any(QUEUES), List.of("in0"), List.of("out0")));
+        for (int more = 1 + random.nextInt(3); more > 0; more--) {
+            sketch.grow();
+        }
+        return sketch;
+    }
+
+    /** Two lanes that meet, which one writer feeds or two. */
+    static Sketch aroundMeeting(Random random) {
+        Sketch sketch = new Sketch(random);
+        IntStream.range(0, AROUND_MEETING.size()).forEach(sketch::draw);
+        return sketch;
+    }
+
+    private void draw(int part) {
+        lines.removeAll(parts.getOrDefault(part, List.of()));
+        int start = lines.size();
+        Map<String, String> bound = new HashMap<>(Map.of("i", "in0", "j", "in1", "o", "out0"));
+        Stream.of("a", "b", "c", "d", "e", "f").forEach(node -> bound.put(node, "n" + node));
+        add(any(AROUND_MEETING.get(part)), bound);
+        parts.put(part, List.copyOf(lines.subList(start, lines.size())));
+    }
+
     Sketch edited() {
         Sketch next = new Sketch(this);
+        if (!parts.isEmpty() && random.nextInt(3) > 0) {
+            next.parts.putAll(parts);
+            random.ints(1 + random.nextInt(2), 0, parts.size()).forEach(next::draw);
+            return next;
+        }
         for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
             next.edit();
         }
@@ -338,8 +382,9 @@ final class Sketch {
         return "binop<\"a.map(t, t + '%s') + b.map(t, t + '%s')\">".formatted(left, right);
     }
 
-    private static String join(int seconds) {
-        return "join<\"value[0].substring(0, 2)\", \"%ds\", 3>".formatted(seconds);
+    /** Its key is the kind of an item, and with a length of 2 its name too. */
+    private static String join(int keyLength, int seconds) {
+        return "join<\"value[0].substring(0, %d)\", \"%ds\", 3>".formatted(keyLength, seconds);
     }
 
     private static String jobs(int seconds, int tries) {

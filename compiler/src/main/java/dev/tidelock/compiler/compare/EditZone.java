@@ -101,7 +101,6 @@ final class EditZone {
         return hasWayRound(heir, upstream::contains, meetsTokens);
     }
 
-    /** Whether its items would have to meet copies of themselves that the old connector has not made. */
     boolean lacksPartners(Profile profile, Profile heir) {
         return newReunions.differ(heir, oldReunions, profile);
     }

@@ -159,6 +159,10 @@ final class Holders {
                 && !beforeExpressions.get(profile.vertex());
     }
 
+    boolean isKeyed(int vertex) {
+        return keyedBuffers.containsKey(vertex);
+    }
+
     boolean pairsByKey(int vertex) {
         return keyedBuffers.get(vertex) instanceof Primitive.Join;
     }

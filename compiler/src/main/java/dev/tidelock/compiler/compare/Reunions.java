@@ -5,46 +5,99 @@ import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** Finds the holders that lie between a fork and its join, and what feeds such joins. */
+/** Finds the holders that lie between a fork and its join, and what decides which partners come there. */
 final class Reunions {
+    private final Holders holders;
     private final FlowGraph graph;
-    private final BitSet combiners;
     private final BitSet beforeMeetings;
 
+    /** A digest of the channels in and before a vertex. */
+    private final long[] channels;
+
     /** A digest of the meetings in and beyond a vertex: which of the writers feed each input, and by how many ways. */
-    private final long[] outlooks;
+    private final long[] feedersAhead;
+
+    /** The same for the {@link #sorter}s before them. It spares most holders a search. */
+    private final long[] sortersAhead;
 
     /** @param writers the labels of the put ports that count */
     Reunions(Holders holders, Set<Long> writers) {
+        this.holders = holders;
         graph = holders.graph;
-        combiners = holders.combiners;
-        beforeMeetings = graph.reach(combiners.stream().boxed().toList(), Direction.UP);
-        long[] feeders = holders.ways.digests(
-                Direction.UP, vertex -> writers.contains(graph.label(vertex)) ? graph.label(vertex) : FlowGraph.PLAIN);
-        outlooks = holders.ways.digests(
-                Direction.DOWN, vertex -> combiners.get(vertex) ? feeders[vertex] : FlowGraph.PLAIN);
+        beforeMeetings = graph.reach(holders.combiners.stream().boxed().toList(), Direction.UP);
+        Set<Integer> putPorts = Set.copyOf(holders.putPorts);
+        channels = digestsOf(vertex -> !putPorts.contains(vertex));
+        sortersAhead = atMeetingsAhead(holders.ways.digests(Direction.UP, this::sorter));
+        feedersAhead = atMeetingsAhead(digestsOf(vertex -> writers.contains(graph.label(vertex))));
     }
 
     /** Whether the heir's items must meet copies of themselves, at meetings that were fed otherwise for its forebear. */
     boolean differ(Profile heir, Reunions old, Profile forebear) {
-        return beforeMeetings.get(heir.vertex())
-                && outlooks[heir.vertex()] != old.outlooks[forebear.vertex()]
-                && hasWayRound(heir.vertex());
+        int now = heir.vertex();
+        int before = forebear.vertex();
+        boolean otherFeeders = feedersAhead[now] != old.feedersAhead[before];
+        return beforeMeetings.get(now)
+                && (otherFeeders || sortersAhead[now] != old.sortersAhead[before])
+                && hasWayRound(now)
+                && (otherFeeders || !keepsSorters(now, old.sortersOfCopies(before)));
+    }
+
+    /** Where there were none, every held item has its copies, unless a {@code join} has let those leave late. */
+    private boolean keepsSorters(int holder, long former) {
+        boolean complete = former == FlowGraph.PLAIN
+                && graph.reach(List.of(holder), Direction.DOWN).stream().noneMatch(holders::pairsByKey);
+        return complete || former == sortersOfCopies(holder);
+    }
+
+    private long[] digestsOf(IntPredicate counts) {
+        return holders.ways.digests(
+                Direction.UP, vertex -> counts.test(vertex) ? graph.label(vertex) : FlowGraph.PLAIN);
+    }
+
+    private long[] atMeetingsAhead(long[] digests) {
+        return holders.ways.digests(
+                Direction.DOWN, vertex -> holders.combiners.get(vertex) ? digests[vertex] : FlowGraph.PLAIN);
     }
 
     private boolean hasWayRound(int holder) {
-        BitSet meetings = graph.reach(List.of(holder), Direction.DOWN);
-        meetings.and(combiners);
-        BitSet leading = graph.reach(meetings.stream().boxed().toList(), Direction.UP);
-        return graph.edges(holder, Direction.UP).stream().anyMatch(input -> {
+        BitSet leading = graph.reach(meetingsIn(graph.reach(List.of(holder), Direction.DOWN)), Direction.UP);
+        return sideBranches(holder).anyMatch(leading::get);
+    }
+
+    /** A digest of all that may have dropped or repeated a copy of one of its items, on another lane to their meeting. */
+    private long sortersOfCopies(int holder) {
+        BitSet own = graph.reach(List.of(holder), Direction.DOWN);
+        BitSet others = graph.reach(meetingsIn(own), Direction.UP, vertex -> !own.get(vertex));
+        others.andNot(own);
+        return graph.reach(sideBranches(holder).filter(others::get).toList(), Direction.DOWN, others::get).stream()
+                .mapToLong(this::sorter)
+                .sum();
+    }
+
+    /** A digest of what decides which items pass the vertex, unless all do. */
+    private long sorter(int vertex) {
+        if (!holders.shifters.get(vertex)) {
+            return FlowGraph.PLAIN;
+        }
+        return holders.isKeyed(vertex) ? graph.label(vertex) : channels[vertex];
+    }
+
+    private List<Integer> meetingsIn(BitSet vertices) {
+        return vertices.stream().filter(holders.combiners::get).boxed().toList();
+    }
+
+    /** Where the ways begin that fork off from those to one of its inputs. */
+    private Stream<Integer> sideBranches(int holder) {
+        return graph.edges(holder, Direction.UP).stream().flatMap(input -> {
             BitSet upstream = graph.reach(List.of(input.to()), Direction.UP, vertex -> vertex != holder);
             return upstream.stream()
                     .boxed()
                     .flatMap(fork -> graph.edges(fork, Direction.DOWN).stream())
-                    .anyMatch(branch -> leading.get(branch.to())
-                            && !upstream.get(branch.to())
-                            && !branch.equals(new Edge(holder, input.role())));
+                    .filter(branch -> !upstream.get(branch.to()) && !branch.equals(new Edge(holder, input.role())))
+                    .map(Edge::to);
         });
     }
 }

@@ -168,8 +168,12 @@ public final class Succession {
                         : zone.canBePassed(profile, heir, takingTurns.contains(holder)));
     }
 
-    public boolean lacksPartners(Holder holder) {
-        Profile profile = Objects.requireNonNull(profiles.get(holder));
+    /** Whether its items would have to meet copies of themselves that the old connector may not have made. */
+    public boolean lacksPartners(Match match) {
+        if (match.position().equals(Position.APART) || match.before().register()) {
+            return false;
+        }
+        Profile profile = Objects.requireNonNull(profiles.get(match.before()));
         Profile heir = pairing.partner(profile);
         return heir != null && zone.lacksPartners(profile, heir);
     }

@@ -74,7 +74,7 @@ final class DataFlow {
         List<Map<Request, Value>> parts = new ArrayList<>();
         wiring.components(flow).forEach(component -> parts.add(served(component)));
         int region = wiring.region(wiring.node(flow.nextSetBit(0)));
-        return Optional.of(new Step(region, flow, nodes, served(flow), parts, next));
+        return Optional.of(new Step(region, flow, values, nodes, served(flow), parts, next));
     }
 
     /** Whether it is no candidate because an expression fails. */

@@ -10,6 +10,7 @@ import java.util.SortedSet;
  * One firing within one region.
  *
  * @param wires those that flow, as {@link dev.tidelock.verify.meaning.Wiring} numbers them
+ * @param values what flows on each of them
  * @param nodes the names of the nodes that flow
  * @param served the requests that complete, each with the item that it put or took; none in a hidden move
  * @param parts {@code served}, split into the firings that hang together; each of these gets a step id of its own
@@ -17,6 +18,7 @@ import java.util.SortedSet;
 public record Step(
         int region,
         BitSet wires,
+        Map<Integer, Value> values,
         SortedSet<String> nodes,
         Map<Request, Value> served,
         List<Map<Request, Value>> parts,
