@@ -7,12 +7,10 @@ A library's take is saved at a `lossy`. The operator mistypes `revoked.txt` at o
 must reach it. With `--control` the item is put after 2 s, and the file mended after 4 s.
 """
 
-import json
-import ssl
 import time
-from http.client import HTTPSConnection
 
-from harness.cluster import Json, Verdict, background, finish, options, require, run, spawn, until
+from harness.cluster import Verdict, background, finish, options, require, run, spawn, until
+from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 from harness.services import command, hear, start
 
@@ -26,23 +24,12 @@ print(reader.take().item.text())"""
 def case() -> Verdict:
     control = options(control=False).control
     with ByHand(heap="400m") as c:
-        folder = c.root / "credentials"
-        finish(spawn("credentials", "init", *[f"s{n}=127.0.0.1" for n in (1, 2, 3)], "--dir", folder)).check()
-        for index in range(3):
-            c.launch(index, [0, 1, 2], "--credentials", folder / f"servers/s{index + 1}")
-        admin = (folder / "admin.token").read_text().strip()
-        context = ssl.create_default_context(cafile=folder / "ca.pem")
-
-        def call(via: int, method: str, body: Json) -> Json:
-            link = HTTPSConnection("127.0.0.1", c.port + 3 * via + 1, context=context, timeout=60)
-            link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {admin}"})
-            return dict(json.load(link.getresponse()))
-
-        env = {"TIDELOCK_CLUSTER": c.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem"), "TIDELOCK_TOKEN": admin}
+        (secured := Secured(c)).launch()
+        folder, call, env = secured.folder, secured.call, secured.env
         require(until(lambda: finish(spawn("status", "--check", env=env)).code == 0, 40), "it is not healthy")
         source = c.file("feed.treo", "import reo.lossy; feed(in, out) { lossy(in, out) }")
         finish(spawn("deploy", source, env=env)).check()
-        hear(reader := start(c, command(c, "python", SERVICE), folder / "ca.pem", admin))
+        hear(reader := start(c, command(c, "python", SERVICE), folder / "ca.pem", secured.admin))
         time.sleep(3)
         leader = c.index(call(0, "status", {"connector": "feed"})["connectors"][0]["fragments"][0]["server"])
         (revoked := folder / f"servers/s{leader + 1}/revoked.txt").write_text("crane-7\n")

@@ -7,12 +7,11 @@ With `--control` the first token lasts. `--way together` sends the repeats at on
 """
 
 import json
-import ssl
 import time
 from functools import partial
-from http.client import HTTPSConnection
 
 from harness.cluster import Json, Verdict, background, finish, options, require, run, spawn, until
+from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 
 SEQS = 1, 2, 3
@@ -21,25 +20,16 @@ SEQS = 1, 2, 3
 def case() -> Verdict:
     args = options(way=("in-turn", "together"), control=False)
     with ByHand(heap="512m") as c:
-        folder = c.root / "credentials"
-        finish(spawn("credentials", "init", "s1=127.0.0.1", "--dir", folder)).check()
-        c.launch(0, [], "--credentials", folder / "servers/s1")
-        admin = (folder / "admin.token").read_text().strip()
-        context = ssl.create_default_context(cafile=folder / "ca.pem")
-
-        def call(token: str, method: str, body: Json) -> Json:
-            link = HTTPSConnection("127.0.0.1", c.port + 1, context=context, timeout=60)
-            link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token}"})
-            return dict(json.load(link.getresponse()))
+        (secured := Secured(c, 1)).launch()
+        folder, call, env = secured.folder, secured.call, secured.env
 
         def take(token: str, seq: int, millis: int) -> Json:
-            return call(token, "take", {"port": "feed/out", "client": "reader", "seq": seq, "timeoutMs": millis})
+            return call(0, "take", {"port": "feed/out", "client": "reader", "seq": seq, "timeoutMs": millis}, token)
 
         def issue(lifetime: str) -> str:
             grants = "--client", "reader", "--take", "feed/out", "--dir", folder, "--lifetime", lifetime
             return finish(spawn("credentials", "token", *grants)).check().out.strip()
 
-        env = {"TIDELOCK_CLUSTER": c.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem"), "TIDELOCK_TOKEN": admin}
         source = c.file("feed.treo", "import reo.lossy; feed(in, out) { lossy(in, out) }")
         require(until(lambda: finish(spawn("deploy", source, env=env)).code == 0, 60), "the server did not start")
         latter, former = issue("1h"), issue("1h" if args.control else "5s")
@@ -50,7 +40,7 @@ def case() -> Verdict:
             require(all(each.result().get("outcome") == "unknown" for each in takes), "the takes did not end")
             time.sleep(0.5)
         body = {"port": "feed/in", "client": "writer", "seq": 1, "values": SEQS}
-        puts = background(lambda: call(admin, "put", body))
+        puts = background(lambda: call(0, "put", body))
         time.sleep(1)
         require(args.control or not puts.done(), "the lossy did not wait at all")
         if args.way == "together":

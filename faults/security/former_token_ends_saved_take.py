@@ -8,36 +8,21 @@ the take must get nothing.
 """
 
 import json
-import ssl
 import time
-from http.client import HTTPException, HTTPSConnection
 
 import grpc  # type: ignore[import]
 
 from harness.cluster import Json, Verdict, finish, options, require, run, spawn, until
 from harness.port_stream import Stream, takes
+from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 
 
 def case() -> Verdict:
     args = options(way=("former", "latter"), control=False)
     with ByHand(heap="512m") as c:
-        folder = c.root / "credentials"
-        finish(spawn("credentials", "init", *[f"s{n}=127.0.0.1" for n in (1, 2, 3)], "--dir", folder)).check()
-        for index in range(3):
-            c.launch(index, [0, 1, 2], "--credentials", folder / f"servers/s{index + 1}")
-        admin = (folder / "admin.token").read_text().strip()
-        context = ssl.create_default_context(cafile=folder / "ca.pem")
-
-        def call(via: int, method: str, body: Json) -> Json:
-            link = HTTPSConnection("127.0.0.1", c.port + 3 * via + 1, context=context, timeout=60)
-            try:
-                link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {admin}"})
-                return dict(json.load(link.getresponse()))
-            except (OSError, HTTPException):
-                return {}
-
-        env = {"TIDELOCK_CLUSTER": c.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem"), "TIDELOCK_TOKEN": admin}
+        (secured := Secured(c)).launch()
+        folder, call, env = secured.folder, secured.call, secured.env
         source = c.file("feed.treo", "import reo.lossy; feed(in, out) { lossy(in, out) }")
         require(until(lambda: finish(spawn("deploy", source, env=env)).code == 0, 90), "the cluster did not start")
         require(until(lambda: finish(spawn("status", "--check", env=env)).code == 0, 90), "it is not healthy")

@@ -7,12 +7,11 @@ good, and the take must get the item.
 """
 
 import json
-import ssl
 import time
-from http.client import HTTPException, HTTPSConnection
 from typing import Any
 
 from harness.cluster import Verdict, background, finish, now, options, require, run, spawn, until
+from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 
 TOKEN_SECONDS = 15
@@ -21,24 +20,9 @@ TOKEN_SECONDS = 15
 def case() -> Verdict:
     args = options(way=("revoke", "expire"), via=("forwarder", "leader"), control=False)
     with ByHand(heap="512m") as cluster:
-        folder = cluster.root / "credentials"
-        finish(spawn("credentials", "init", *[f"s{n}=127.0.0.1" for n in (1, 2, 3)], "--dir", folder)).check()
-        for index in range(3):
-            cluster.launch(index, [0, 1, 2], "--credentials", folder / f"servers/s{index + 1}")
-        admin = (folder / "admin.token").read_text().strip()
-        context = ssl.create_default_context(cafile=folder / "ca.pem")
-
-        def call(via: int, method: str, body: dict[str, Any], token: str = admin) -> dict[str, Any]:
-            link = HTTPSConnection("127.0.0.1", cluster.port + 3 * via + 1, context=context, timeout=90)
-            try:
-                link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token}"})
-                return dict(json.load(link.getresponse()))
-            except (OSError, HTTPException):
-                return {}
-
-        env = {"TIDELOCK_CLUSTER": cluster.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem")}
+        (secured := Secured(cluster)).launch()
+        folder, call, env = secured.folder, secured.call, secured.env
         source = cluster.file("p.treo", "import reo.prioritymerger; p(hi, lo, out) { prioritymerger(hi, lo, out) }")
-        env["TIDELOCK_TOKEN"] = admin
         require(until(lambda: finish(spawn("deploy", source, env=env)).code == 0, 90), "the cluster did not start")
         require(until(lambda: finish(spawn("status", "--check", env=env)).code == 0, 90), "it is not healthy")
         leader = cluster.index(call(0, "status", {"connector": "p"})["connectors"][0]["fragments"][0]["server"])

@@ -8,13 +8,12 @@ stays good. `--old` is 0.4.0's bin/tidelock.
 """
 
 import json
-import ssl
 import time
-from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 from harness import cluster as library
 from harness.cluster import Json, Verdict, background, finish, options, require, run, spawn, until
+from harness.secured import Secured
 from harness.servers_by_hand import ByHand
 
 
@@ -22,26 +21,16 @@ def case() -> Verdict:
     args = options(old="", fault=("kill", "terminate"), control=False)
     require(args.old, "give --old")
     with ByHand(heap="512m") as c:
-        folder = c.root / "credentials"
-        finish(spawn("credentials", "init", *[f"s{n}=127.0.0.1" for n in (1, 2, 3)], "--dir", folder)).check()
+        secured = Secured(c)
+        folder, call = secured.folder, secured.call
         grants = "--client", "reader", "--take", "feed/out", "--dir", folder, "--json"
         former, latter = (json.loads(finish(spawn("credentials", "token", *grants)).check().out) for _ in range(2))
-        admin = (folder / "admin.token").read_text().strip()
-        context = ssl.create_default_context(cafile=folder / "ca.pem")
 
         def launch(server: int, old: bool = True) -> None:
             new = library.TIDELOCK
             library.TIDELOCK = Path(args.old).absolute() if old else new
-            c.launch(server, [0, 1, 2], "--credentials", folder / f"servers/s{server + 1}")
+            secured.launch(server)
             library.TIDELOCK = new
-
-        def call(via: int, method: str, body: Json, token: str = admin) -> Json:
-            link = HTTPSConnection("127.0.0.1", c.port + 3 * via + 1, context=context, timeout=60)
-            try:
-                link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token}"})
-                return dict(json.load(link.getresponse()))
-            except (OSError, HTTPException):
-                return {}
 
         def take(via: int, seq: int, token: Json, millis: int) -> Json:
             body = {"port": "feed/out", "client": "reader", "seq": seq, "timeoutMs": millis}
@@ -54,9 +43,8 @@ def case() -> Verdict:
         for server in range(3):
             launch(server)
         require(until(lambda: call(0, "status", {}).get("underReplicated") == 0, 40), "the cluster did not start")
-        env = {"TIDELOCK_CLUSTER": c.servers[0].address, "TIDELOCK_CA": str(folder / "ca.pem"), "TIDELOCK_TOKEN": admin}
         source = c.file("feed.treo", "import reo.lossy; feed(in, out) { lossy(in, out) }")
-        finish(spawn("deploy", source, "--placement", c.file("feed.yaml", c.site_of(2)), env=env)).check()
+        finish(spawn("deploy", source, "--placement", c.file("feed.yaml", c.site_of(2)), env=secured.env)).check()
         for server in 0, 1:
             c.stop(server)
             launch(server, old=False)

@@ -79,17 +79,7 @@ class RepairPlanTest {
     @Test
     void noNewShardGetsAnIdOfWhichAServerHasFiles() {
         enrol(3, 3, 3, 4);
-        var servers = new LiveServers() {
-            @Override
-            public boolean present(String server) {
-                return true;
-            }
-
-            @Override
-            public boolean canTake(String server, Shard shard) {
-                return true;
-            }
-
+        var servers = new Everyone() {
             @Override
             public boolean isStored(int shard) {
                 return shard == 4;
@@ -181,17 +171,7 @@ class RepairPlanTest {
         enrol(2, 2, 2);
         edit(edit -> edit.put(
                 new Enrolment(new Server("late", "site2", "late", "", "", "", 0), Enrolment.State.ACTIVE, "0.2.0")));
-        LiveServers onlyFirstLed = new LiveServers() {
-            @Override
-            public boolean present(String server) {
-                return true;
-            }
-
-            @Override
-            public boolean canTake(String server, Shard shard) {
-                return true;
-            }
-
+        LiveServers onlyFirstLed = new Everyone() {
             @Override
             public boolean wasLed(Shard shard) {
                 return shard.id() == 1;
@@ -343,5 +323,17 @@ class RepairPlanTest {
         return catalog.dataShards().stream()
                 .flatMap(shard -> shard.copies().stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    private static class Everyone implements LiveServers {
+        @Override
+        public boolean present(String server) {
+            return EVERYONE.present(server);
+        }
+
+        @Override
+        public boolean canTake(String server, Shard shard) {
+            return EVERYONE.canTake(server, shard);
+        }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,31 @@ class DoubtTest {
     @Test
     void aShardThatHasHadItsOwnStepHandsTheOthersBack() {
         assertThat(List.of(1000, 2000)).allMatch(millis -> goesOnIfCut(1000, millis));
+    }
+
+    /** The third round follows the second, which a cancel spoils, so the readers' shard must hold only the first. */
+    @Test
+    void aRoundBehindARefusedOneHoldsNothing() {
+        Lockstep cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=1");
+        Service writer = cluster.open("in");
+        List<Service> readers =
+                Stream.of("a", "b", "c").map(name -> cluster.open("out", name)).toList();
+        for (Service reader : readers) {
+            reader.take();
+            cluster.run(5);
+        }
+        cluster.spread(80);
+        for (int number = 0; number < 3; number++) {
+            writer.put(item(number));
+            cluster.run(5);
+        }
+
+        readers.get(1).session.cancel();
+        cluster.run(60);
+        assertThat(cluster.count("prepares")).isOne();
+
+        cluster.run(700);
+        assertThat(readers.getLast().taken).containsExactly(item(1));
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */

@@ -169,6 +169,26 @@ class LoansTest {
         assertThat(reader.taken).containsExactly(item(1));
     }
 
+    /** Only there does a holder below the root give verdicts. The first step brings the port to it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 80})
+    void notEvenBehindALossy(int afterMillis) {
+        Lockstep cluster = new Lockstep(TWO_MERGERS.replace("sync(n, out)", "lossy(n, out)"), IN_A_ROW);
+        Service reader = cluster.open("out");
+        cluster.spread(80);
+        reader.take();
+        cluster.run(500);
+        cluster.open("near").put(item(1));
+        cluster.run(1000);
+
+        cluster.open("far").put(item(2));
+        cluster.run(afterMillis);
+        reader.poll(0);
+        cluster.run(1500);
+
+        assertThat(reader.taken).containsExactly(item(1), item(2));
+    }
+
     @Test
     void nearStepsAreQuickAgainOnceTheFarRivalIsServed() {
         Lockstep cluster = new Lockstep(MERGER, FAR_ABOVE);

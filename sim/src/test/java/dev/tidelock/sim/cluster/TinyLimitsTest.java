@@ -1,7 +1,7 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.BacklogUse;
 import dev.tidelock.model.Connector;
@@ -214,7 +214,7 @@ class TinyLimitsTest {
         assertThat(out.taken).hasSize(150);
     }
 
-    /** Expected to fail, as the README's known issues say, and skipped while it does. */
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             100 | sync(in, y) fifo<999>(y, x) filter<"value.lap == 1">(x, out) filter<"value.lap == 0">(x, w) GROW(w, y)
@@ -231,7 +231,8 @@ class TinyLimitsTest {
             completions.add(Long.valueOf(out.completions()));
         }
 
-        assumeThat(completions).containsOnly((long) expected);
+        assertThatThrownBy(() -> assertThat(completions).containsOnly((long) expected))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
