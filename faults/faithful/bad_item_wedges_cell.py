@@ -5,7 +5,7 @@ A text, "x", is put into a component's cell, and the transformer behind it doubl
 1 is put, and a reader must get 2. `--shape shift` is a buffer of two cells, whose item moves from the first to the
 second. `--shape readwrite` is the library's, which takes its first item as it is. `--control` leaves the "x" out.
 `--restart` stops and starts the server while it holds the "x". With `--parsed`, the transformer also accepts a
-text of digits.
+text of digits. With `--lenient` it passes any text, so no reader fails.
 """
 
 from harness.cluster import Cluster, Verdict, options, require, run, say, until
@@ -20,8 +20,10 @@ SHAPES = {"shift": ("shift(in, m)", SHIFT), "readwrite": ('readwrite<"a + b">(m,
 
 
 def case() -> Verdict:
-    args = options(shape=tuple(SHAPES), control=False, restart=False, parsed=False)
+    args = options(shape=tuple(SHAPES), control=False, restart=False, parsed=False, lenient=False)
     doubled = "int(value) * 2" if args.parsed else "value * 2"
+    if args.lenient:
+        doubled = f"type(value) == string ? value : {doubled}"
     store, parts = SHAPES[args.shape]
     with Cluster(1, heap="256m") as c:
         c.deploy("c", f'(in, out) {{ {store} transformer<"{doubled}">(m, out) }}', parts=parts)

@@ -10,6 +10,7 @@ import dev.cel.common.types.CelKind;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.cel.ExpressionException.Flaw;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -305,7 +306,14 @@ public final class Expression {
             };
         }
         return new ExpressionException(
-                text, reason, null, cause instanceof CelEvaluationException failed && isWrongShape(failed));
+                text, reason, null, cause instanceof CelEvaluationException failed ? flawOf(failed) : Flaw.OTHER);
+    }
+
+    private Flaw flawOf(CelEvaluationException failed) {
+        if (failed.getErrorCode() == CelErrorCode.BAD_FORMAT) {
+            return Flaw.FORMAT;
+        }
+        return isWrongShape(failed) ? Flaw.SHAPE : Flaw.OTHER;
     }
 
     private boolean isWrongShape(CelEvaluationException failed) {

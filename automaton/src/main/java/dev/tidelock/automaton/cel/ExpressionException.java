@@ -8,26 +8,32 @@ public final class ExpressionException extends Exception {
     private static final long serialVersionUID = 1;
     private static final int MAX_CHARACTERS = 300;
 
+    enum Flaw {
+        SHAPE,
+        FORMAT,
+        OTHER
+    }
+
     public final String expression;
 
     /** The one field of its item that a check has turned down, if there is one. */
     final @Nullable String field;
 
-    private final boolean wrongShape;
+    private final Flaw flaw;
 
     public ExpressionException(String expression, String cause) {
-        this(expression, cause, null, false);
+        this(expression, cause, null, Flaw.OTHER);
     }
 
-    ExpressionException(String expression, String cause, @Nullable String field, boolean wrongShape) {
+    ExpressionException(String expression, String cause, @Nullable String field, Flaw flaw) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
         this.field = field;
-        this.wrongShape = wrongShape;
+        this.flaw = flaw;
     }
 
     static ExpressionException wrongShape(String expression, String cause) {
-        return new ExpressionException(expression, cause, null, true);
+        return new ExpressionException(expression, cause, null, Flaw.SHAPE);
     }
 
     public String description() {
@@ -36,7 +42,12 @@ public final class ExpressionException extends Exception {
 
     /** Whether it shows that a value has the wrong type or lacks a field. */
     public boolean isWrongShape() {
-        return wrongShape;
+        return flaw == Flaw.SHAPE;
+    }
+
+    /** Whether a text could not be read as a number, a time or the like. */
+    public boolean isWrongFormat() {
+        return flaw == Flaw.FORMAT;
     }
 
     boolean isTooCostly() {

@@ -61,7 +61,7 @@ final class Blame {
     }
 
     /**
-     * The total that is still only its first item, and is at fault without any other item, or none. A reader condemns it only for a wrong
+     * The total that is still only its first item, and is alone at fault, or none. A reader condemns it only for a wrong
      * type or a missing field, since the next item may mend anything else.
      */
     private int badFirstItem(Evaluation failed) {
@@ -72,7 +72,24 @@ final class Blame {
             return Circuit.NONE;
         }
         Provenance atFault = trace(failed, Diagnosis.of(failed, flow.effort), _ -> true);
-        return items(atFault).isEmpty() ? first(atFault.state.stream().filter(mayGo)) : Circuit.NONE;
+        return first(atFault.state.stream()
+                .filter(mayGo)
+                .filter(cell -> items(atFault).isEmpty() || readersTell(failed, cell)));
+    }
+
+    /** Whether a first item that does not suit the next is a text that a reader cannot parse, while the next would suit all readers. */
+    private boolean readersTell(Evaluation failed, int cell) {
+        Value content = flow.item(cell);
+        int place = failed.arguments().indexOf(content);
+        Alternatives readers = new Alternatives(flow, Circuit.NONE, _ -> List.of());
+        return place >= 0
+                && failed.failure().isWrongShape()
+                && wouldAddTo(failed.atom(), cell)
+                && readers.failsReader(failed.atom(), cell, content, ExpressionException::isWrongFormat)
+                && failed.arguments().stream()
+                        .allMatch(next ->
+                                next.equals(content) || !readers.failsReader(failed.atom(), cell, next, _ -> true))
+                && !proven(failed).get(place);
     }
 
     private boolean wouldAddTo(int atom, int cell) {
