@@ -11,7 +11,6 @@ and a round that was planned on such a place falls short. Nothing is dropped unt
 
 **Not chosen.** Settling the error once it pins more than its own size would let renewals use up the disk's reserve. An allowance for that would begin afresh with each leader.
 
-**Seen on the way.** With `--letters 1500000 --value 900000` the script's disk filled in three runs of three, though the chunks did not grow in the two that were watched. Its ballast leaves 75 of the reserve's 192 MiB,
-and the control at that size came down to 25 MiB. The likely cause is the log beside a snapshot of the errors that are in the heap.
+**Seen on the way.** With larger errors, [the log took the room of its snapshot](log-takes-room-of-snapshot.md).
 
 **Tests.** `KeyedGrowthTest.resultsThatPassWaitingErrorsKeepNoRoom`, and `passed_results_fill_disk`.

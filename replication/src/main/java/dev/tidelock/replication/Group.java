@@ -78,8 +78,8 @@ public interface Group extends Appender, AutoCloseable {
      */
     CompletableFuture<Records> readUnapplied(long afterIndex);
 
-    /** While the disk is short of space, the copy takes snapshots sooner, and keeps no log behind them. */
-    void setShortOfSpace(boolean isShort);
+    /** While the disk is short of space, the copy takes snapshots sooner, and keeps no log behind them. Its log leaves room for the next. */
+    void setShortOfSpace(boolean isShort, long freeBytes);
 
     GroupStatus status();
 

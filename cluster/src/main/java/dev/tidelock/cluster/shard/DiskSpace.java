@@ -65,7 +65,7 @@ public final class DiskSpace implements AutoCloseable {
             LOG.debug("Cannot measure the free disk space: {}", e.toString());
         }
         boolean isShort = roomBytes() < dataCopies() * LOG_BYTES_PER_COPY;
-        copies.all().forEach(copy -> copy.group().setShortOfSpace(isShort));
+        copies.all().forEach(copy -> copy.group().setShortOfSpace(isShort, freeBytes));
     }
 
     long freeBytes() {

@@ -301,7 +301,8 @@ public final class Replica implements Group {
     }
 
     @Override
-    public void setShortOfSpace(boolean isShort) {
+    public void setShortOfSpace(boolean isShort, long freeBytes) {
+        setting.freeBytes = freeBytes;
         setting.shortOfSpace = isShort;
     }
 

@@ -32,6 +32,8 @@ final class Setting {
     /** See {@link dev.tidelock.replication.Group#setShortOfSpace}. */
     volatile boolean shortOfSpace;
 
+    volatile long freeBytes = Long.MAX_VALUE;
+
     Setting(
             ReplicaEnvironment environment,
             GroupSender groupSender,

@@ -24,6 +24,7 @@ final class Snapshots {
     private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
 
     private static final int SOONER_IF_SHORT = 4;
+    private static final int SOONER_IF_CRAMPED = 8;
 
     private final Run run;
     private final SnapshotStore store;
@@ -66,9 +67,16 @@ final class Snapshots {
     void takeIfDue(long index) {
         boolean shortOfSpace = run.setting.shortOfSpace;
         long dueBytes = Math.max(run.setting.options.snapshotAfterBytes(), LOG_BYTES_PER_SNAPSHOT_BYTE * lastBytes);
-        if (bytesSinceLast >= earliness * dueBytes / (shortOfSpace ? SOONER_IF_SHORT : 1) && canTake(index)) {
+        if (bytesSinceLast >= earliness * (shortOfSpace ? sooner(dueBytes) : dueBytes) && canTake(index)) {
             take(index, shortOfSpace);
         }
+    }
+
+    /** Only a snapshot frees the log, so the log must not take the room in which the next is written. */
+    private long sooner(long dueBytes) {
+        long spareBytes = run.setting.freeBytes - lastBytes;
+        long mostBytes = dueBytes / SOONER_IF_SHORT;
+        return spareBytes <= 0 ? mostBytes : Math.clamp(spareBytes / 2, mostBytes / SOONER_IF_CRAMPED, mostBytes);
     }
 
     /** Takes one that is not due, of the last entry handed to the strand. Returns false if it cannot now. */
