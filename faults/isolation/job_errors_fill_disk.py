@@ -7,11 +7,9 @@ and loop devices.
 """
 
 import shutil
-from contextlib import ExitStack
 
 from harness import volumes
-from harness.cluster import QUEUE, Verdict, options, require, run, say
-from harness.servers_by_hand import ByHand
+from harness.cluster import QUEUE, Verdict, options, run, say
 
 JOBS = '(in, work, result, out, failed) { jobs<"", "1h", 3, 10000>(in, work, result, out, failed) }'
 LARGE = "x" * 500_000
@@ -19,15 +17,7 @@ LARGE = "x" * 500_000
 
 def case() -> Verdict:
     args = options(control=False)
-    with ByHand(heap="256m") as c, ExitStack() as stack:
-        (volume := c.dir / "s1").mkdir()
-        volumes.system("truncate", "-s", "500M", image := c.root / "volume.img")
-        volumes.system("mkfs.ext4", "-q", "-m0", image)
-        volumes.system("mount", "-o", "loop", image, volume)
-        stack.callback(volumes.system, "umount", "--lazy", volume)
-        (volume / "lost+found").rmdir()
-        c.launch(0, [])
-        require(c.becomes_healthy(1), "the server did not start")
+    with volumes.lone_server(500) as (c, volume):
         c.deploy("j", JOBS)
         c.deploy("q", QUEUE)
         for seq in range(1, 1201):

@@ -6,20 +6,13 @@ numbers are put to be added to the outputs, and one of forty must get its sum. W
 gave texts, so nothing shows which side is wrong. With `--control` the buffer has room.
 """
 
-import time
-
-from harness.cluster import Cluster, Verdict, background, options, run
-
-BODIES = {
-    "jobs": """(in, work, result, failed, add, out) { jobs<"", "1h", 3, PLACES>(in, work, result, ok, failed)
-  binop<"a + b.value">(add, ok, sum) fifo<10>(sum, out) }""",
-    "groups": """(in[1..2], late, add, out) { join<"value.id", "1h", PLACES>(in[1..2], ok, late)
-  binop<"a + b.items[0].n + b.items[1].n">(add, ok, sum) fifo<10>(sum, out) }""",
-}
+from harness import keyed_sums
+from harness.cluster import Cluster, Verdict, options, run
 
 
 def case() -> Verdict:
     args = options(bad=("jobs", "groups", "results"), control=False)
+    places = 10 if args.control else 2
     with Cluster(1, heap="256m") as c:
 
         def produce(seq: int, number: int | str) -> None:
@@ -27,21 +20,15 @@ def case() -> Verdict:
                 for port in "c/in[1]", "c/in[2]":
                     c.put(port, "writer", seq, {"id": seq, "n": number}, timeoutMs=20_000)
             elif c.put("c/in", "writer", seq, number if args.bad == "jobs" else seq, timeoutMs=20_000).ok:
-                ticket = c.take("c/work", "worker", seq).check().value["ticket"]
-                c.put("c/result", "worker", seq, {"ticket": ticket, "value": number * 2}).check()
+                keyed_sums.work(c, seq, number * 2)
 
-        body = BODIES.get(args.bad, BODIES["jobs"])
-        c.deploy("c", body.replace("PLACES", "10" if args.control else "2"), parts="import reo.binop;")
+        if args.bad == "groups":
+            keyed_sums.deploy_join(c, places, "a + b.items[0].n + b.items[1].n")
+        else:
+            keyed_sums.deploy_jobs(c, places)
         produce(1, "x")
         produce(2, "y")
-        mended = background(lambda: produce(3, 3))
-        for seq in range(1, 41):
-            time.sleep(0.1)
-            if c.put("c/add", "good", seq, 100, timeoutMs=2000).ok:
-                break
-        mended.result()
-        sums, dead = c.drain("c/out")[0], c.drain("c/dead-letter")[0]
-    return sums == [106], f"the sums are {sums}, and {len(dead)} of 2 bad items are dead letters"
+        return keyed_sums.good_put_gets_through(c, lambda: produce(3, 3))
 
 
 run(case)

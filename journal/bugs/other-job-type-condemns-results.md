@@ -10,10 +10,4 @@
 
 **Test.** `BlameTest.anotherTypeInAnotherFieldSaysNothingOfAResult`.
 
-**What remains.** An independent model tester of this fix showed both sides. `bad_records_fill_jobs` is that cost, which this fix caused. In `text_id_condemns_results`, jobs and results are bare values, so the place is the same and a good result still goes.
-No forecast from types gets both right: only working the waiting job would tell, and the buffer has no place for it. The fix stays, since before it any field of any job could cost good results.
-
-**Checked** by a model that did not write it, by reading. The conclusion holds, but those two scripts do not show it: their inputs differ, and matching a bare result to a job's changed field would pass the first.
-Each has a twin of its own. `text_id_condemns_results` is `bad_items_fill_keyed_buffer --bad jobs` with texts and numbers swapped, and the opposite verdict. With its ids in records, it is the twin of `bad_records_fill_jobs`.
-Working the waiting job would give out a put that has not completed. No full fix is left. [Logging the expression's last success](bad-item-costs-good-neighbour.md) would narrow both
-for a connector that has once worked, which neither script's has.
+**What remains.** [That cost](bad-records-fill-jobs.md), and [bare jobs of another type](text-id-condemns-results.md). A model that did not write the fix found, by reading, that each has a twin with the opposite verdict.
