@@ -43,6 +43,7 @@ public record PartReport(
      * @param closedToNewClients why a port turns new clients away; null if it does not
      * @param contents at a keyed buffer's first output, which reports for all of it: what it holds, in words
      * @param groups whether {@code waiting} counts the groups of a join
+     * @param items as {@code waiting}, but an open group counts as its items. It is 0 from release 0.4.0.
      */
     public record EndReport(
             int region,
@@ -63,7 +64,8 @@ public record PartReport(
             List<ClientReport> clients,
             @Nullable String closedToNewClients,
             @Nullable String contents,
-            boolean groups) {}
+            boolean groups,
+            long items) {}
 
     /**
      * How a backlog stands.

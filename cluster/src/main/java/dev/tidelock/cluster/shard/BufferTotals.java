@@ -29,7 +29,7 @@ public record BufferTotals(
         List<PartReport.EndReport> read =
                 ordinary.stream().filter(BufferTotals::isRead).toList();
         return new BufferTotals(
-                read.stream().mapToLong(PartReport.EndReport::waiting).sum(),
+                read.stream().mapToLong(PartReport.EndReport::items).sum(),
                 read.stream().mapToLong(PartReport.EndReport::heldBytes).sum(),
                 read.stream().mapToLong(PartReport.EndReport::capacity).sum(),
                 ordinary.stream()

@@ -48,6 +48,7 @@ final class Table {
     private final NavigableMap<Long, Long> arrearsNanos = new TreeMap<>();
 
     private boolean changed;
+    private int unindexedRows;
 
     /** @param wake has the kind run again */
     Table(KeyedStore store, LivePart part, List<Queue> queues, Runnable wake) {
@@ -205,8 +206,16 @@ final class Table {
                 face, nowNanos(), store.tally().surplus(), store.tally().cursor()));
     }
 
+    /** So many of the rows are on shelves, and have no objects in the kind either. Only their items' sizes count. */
+    void noteUnindexed(int rows) {
+        unindexedRows = rows;
+        weigh();
+    }
+
     private void weigh() {
-        var _ = pager.weigh(store.rowHeapBytes());
+        long meanBytes = (store.rowHeapBytes() - store.heapItemBytes())
+                / Math.max(1, store.rows().size());
+        var _ = pager.weigh(store.rowHeapBytes() - unindexedRows * meanBytes);
     }
 
     private void write(Effect effect) {

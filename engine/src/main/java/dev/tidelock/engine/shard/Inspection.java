@@ -141,7 +141,8 @@ final class Inspection {
                 clients,
                 end instanceof PortEnd port ? port.whyClosedToNewClients() : null,
                 keyed == null ? null : keyed.summary(),
-                keyed != null && keyed.holdsGroups());
+                keyed != null && keyed.holdsGroups(),
+                keyed == null ? waiting : keyed.store.heldItems());
     }
 
     private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {

@@ -63,6 +63,7 @@ public final class KeyedStore {
     private long bareRowBytes;
     private long heapItemBytes;
     private long pagedBytes;
+    private long rowItems;
 
     /** Adds the ends that no fragment has to {@code ends}. */
     KeyedStore(
@@ -120,6 +121,11 @@ public final class KeyedStore {
         return held;
     }
 
+    /** As {@link #held}, but the items of a join's rows count singly. */
+    public long heldItems() {
+        return definition instanceof Primitive.Join ? held() - rows.size() + rowItems : held();
+    }
+
     /** Of the values in it, on disk or not. */
     public long bytes() {
         return heapItemBytes + sum(Items::bytes);
@@ -133,12 +139,14 @@ public final class KeyedStore {
         return rowHeapBytes;
     }
 
-    /**
-     * What running it would take of a heap that its rows do not fit, and otherwise 0. A leader indexes every row, and may bring each back
-     * from its shelf. Those share no objects with the index, so they take half as much again.
-     */
-    public long excessBytes() {
+    /** What its rows would take back from their shelves, or 0 without any. They share no objects with a leader's index, so it is half as much again. */
+    public long unshelvedBytes() {
         return rows.hasShelves() ? bareRowBytes * 3 / 2 : 0;
+    }
+
+    /** What running it would take of a heap that its rows do not fit, and otherwise 0. A join has no objects for the groups that it has yet to touch. */
+    long excessBytes() {
+        return definition instanceof Primitive.Join ? unshelvedBytes() / 4 : unshelvedBytes();
     }
 
     /** The sizes of the rows' items that are not paged out. */
@@ -224,6 +232,7 @@ public final class KeyedStore {
                 bareRowBytes = 0;
                 heapItemBytes = 0;
                 pagedBytes = 0;
+                rowItems = 0;
                 tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
             }
         }
@@ -244,6 +253,7 @@ public final class KeyedStore {
         ownBytes += 2L * row.key.length();
         rowHeapBytes += sign * ownBytes;
         bareRowBytes += sign * ownBytes;
+        rowItems += sign * row.itemCount();
         pagedBytes += sign * row.bytesFrom(0);
         for (Value item : row.heapItems) {
             rowHeapBytes += sign * item.heapBytes();

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Chunk;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
@@ -47,6 +48,21 @@ class KeyedTest {
 
     private static String ticket(Service work, int index) {
         return "{'ticket':" + Values.tree(work.taken.get(index)).path("ticket") + ",";
+    }
+
+    @Test
+    void aReportCountsTheItemsOfOpenGroups() {
+        Lockstep cluster =
+                new Lockstep("(in[1..3], out, late) { join<\"value\", \"1h\", 9>(in[1..3], out, late) }", "");
+        cluster.open("in[1]").put(Service.item(7));
+        cluster.open("in[2]").put(Service.item(7));
+        cluster.run(20);
+
+        assertThat(cluster.host(0).engine.admin().report().getFirst().ends())
+                .filteredOn(PartReport.EndReport::groups)
+                .singleElement()
+                .returns(1L, PartReport.EndReport::waiting)
+                .returns(2L, PartReport.EndReport::items);
     }
 
     @Test
