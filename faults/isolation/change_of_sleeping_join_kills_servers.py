@@ -5,6 +5,7 @@ Under heaps of 6 GiB, a `join` gets one item for each of 600,000 keys. All serve
 It is then deployed with one more place. No server may die, and the items of a plain queue must come out.
 `--control` leaves the change out. `--again` also starts the dead servers, to see whether they die anew.
 `--way move --keys 1300000` moves it instead.
+With `--way begun` the change is under way when the servers are stopped.
 `--tools` then asks the tools, which must say that it sleeps, and purges it.
 """
 
@@ -16,6 +17,7 @@ from contextlib import suppress
 from harness.cluster import Cluster, Verdict, finish, options, require, run, say, until
 from harness.neighbours import ITEMS, fill_queue
 
+WAYS = "change", "move", "begun"
 JOIN = 'import reo.join; pairs(in[1..2], out, late) { join<"value.k", "1d", %d>(in[1..2], out, late) }'
 
 
@@ -31,20 +33,24 @@ def check_tools(c: Cluster) -> str:
 
 
 def case() -> Verdict:
-    args = options(
-        way=("change", "move"), large="6g", small="256m", keys=600_000, control=False, again=False, tools=False
-    )
+    args = options(way=WAYS, large="6g", small="256m", keys=600_000, control=False, again=False, tools=False)
     with Cluster(heap=args.large) as c:
         queue = fill_queue(c)
         c.cli("deploy", c.file("pairs.treo", JOIN % 10_000_000)).check()
         c.cli("move", "pairs", "--to", "s1").check()
         c.cli("put", "pairs/in[1]", feed="".join(f'{{"k":{key}}}\n' for key in range(args.keys))).check()
+        deploy = ["deploy", c.file("pairs.treo", JOIN % 10_000_001), "--yes"]
+        if args.way == "begun" and not args.control:
+            c.start(*deploy)
+            require(until(lambda: "changing" in json.dumps(c.call("status", {}).body), 20, 0.02), "no change began")
+            time.sleep(0.5)
         c.heap = args.small
         c.kill_everything()
         c.up().check()
-        require(not until(c.dead, 3), "a server died before the change")
-        if not args.control:
-            deploy = ["deploy", c.file("pairs.treo", JOIN % 10_000_001), "--yes"]
+        if args.way == "begun":
+            until(c.dead, 20)
+        elif not args.control:
+            require(not until(c.dead, 3), "a server died before the change")
             change = c.start(*(deploy if args.way == "change" else ["move", "pairs", "--to", "s2"]))
             until(lambda: c.dead() or change.poll() is not None, 35)
             with suppress(subprocess.TimeoutExpired):

@@ -11,6 +11,8 @@ That covers `dead retry` and the purge of another buffer. A purge of the rows th
 
 The tester also saw `status --check` pass, and `dead list` advise `tidelock up`. A part's report now says why it sleeps, whether it is halted or does not fit, and all tools use that.
 
+A later tester restarted the servers with small heaps in the middle of a change, which had been weighed under large ones, and they died again. A change or move is now weighed each time that it begins to carry (`--way begun`).
+
 **Rejected.** Refusing every change of a sleeping part. A purge or a smaller definition is its way out.
 
 **Test.** `MemoryTest.shelvedRowsAreHandedOverOnlyIfTheHeapCanHoldThem`, its neighbour, and `change_of_sleeping_join_kills_servers`.

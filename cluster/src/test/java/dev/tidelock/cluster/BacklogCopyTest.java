@@ -9,6 +9,7 @@ import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BacklogCopyTest {
     private static final String LONG_QUEUE = "main(in, out) { fifo<%d>(in, out) }";
     private static final int ITEMS = 80;
+    private static final String[] SERVERS = {"a1", "b1", "c1", "d1", "e1", "f1"};
 
     @TempDir
     Path directory;
@@ -82,31 +85,13 @@ class BacklogCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noTakeCompletesOnceAForcedUndeployHasGivenUpTheCopy(boolean moved) {
-        String[] servers = {"a1", "b1", "c1", "d1", "e1", "f1"};
-        try (var cluster = new TestCluster(directory, Duration.ofHours(1), servers)) {
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), SERVERS)) {
             var reader = new TestClient(cluster, "long", "out");
             CompletableFuture<?> undeploy;
             CompletableFuture<String> last;
             int taken = 0;
-            try (var gate = new ChunkGate(cluster, servers)) {
-                cluster.start(servers);
-                cluster.awaitWhole();
-                cluster.deploy("long", LONG_QUEUE.formatted(1000));
-                fill(cluster);
-                List<String> sources = cluster.shardOf("long", "in").copies();
-                String target = cluster.status().shards().stream()
-                        .map(Status.ShardStatus::copies)
-                        .filter(copies -> !sources.contains(copies.getFirst()))
-                        .filter(copies ->
-                                copies.stream().filter(sources::contains).count() < 2)
-                        .findFirst()
-                        .orElseThrow()
-                        .getFirst();
-                gate.hold(server -> !sources.contains(server));
-                var _ = meanwhile(() -> moved
-                        ? cluster.admin().move(new Move("long", target, false))
-                        : cluster.deploy("long", LONG_QUEUE.formatted(2000), at("*", target.substring(0, 1))));
-                gate.awaitWrite();
+            try (var gate = new ChunkGate(cluster, SERVERS)) {
+                beginCopy(cluster, gate, moved);
                 // The undeploy will wait for the chunks of these outcomes.
                 while (taken < ITEMS / 2) {
                     assertThat(reader.take().equals(item(++taken))).isTrue();
@@ -133,6 +118,46 @@ class BacklogCopyTest {
                 assertThat(reader.takeAt(seq).equals(item(seq))).isTrue();
             }
         }
+    }
+
+    /** Any later leader of the catalog then knows that the connector must not run again. */
+    @Test
+    void theCatalogRecordsThatACopyIsGivenUp() {
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), SERVERS)) {
+            try (var gate = new ChunkGate(cluster, SERVERS)) {
+                beginCopy(cluster, gate, false);
+                var reader = new TestClient(cluster, "long", "out");
+                IntStream.range(0, ITEMS / 2).forEach(_ -> reader.take());
+                Waiting.sleep(Duration.ofSeconds(4));
+
+                var _ = meanwhile(() -> await(() -> cluster.admin().undeploy(new Undeploy("long", true)), _ -> true));
+
+                Deployment row = await(
+                        () -> Operator.catalog(cluster, "a1").requireDeployed("long"), each -> each.forced() != null);
+                assertThat(row.stage()).isEqualTo(Deployment.Stage.RETIRING);
+            }
+            cluster.awaitStatus(status -> status.connectors().isEmpty());
+        }
+    }
+
+    private static void beginCopy(TestCluster cluster, ChunkGate gate, boolean moved) {
+        cluster.start(SERVERS);
+        cluster.awaitWhole();
+        cluster.deploy("long", LONG_QUEUE.formatted(1000));
+        fill(cluster);
+        List<String> sources = cluster.shardOf("long", "in").copies();
+        String target = cluster.status().shards().stream()
+                .map(Status.ShardStatus::copies)
+                .filter(copies -> !sources.contains(copies.getFirst()))
+                .filter(copies -> copies.stream().filter(sources::contains).count() < 2)
+                .findFirst()
+                .orElseThrow()
+                .getFirst();
+        gate.hold(server -> !sources.contains(server));
+        var _ = meanwhile(() -> moved
+                ? cluster.admin().move(new Move("long", target, false))
+                : cluster.deploy("long", LONG_QUEUE.formatted(2000), at("*", target.substring(0, 1))));
+        gate.awaitWrite();
     }
 
     private static void fillWithoutC(TestCluster cluster) {

@@ -123,15 +123,20 @@ final class Operator implements AutoCloseable {
 
     /** The way back is a restore into a new cluster. The states must be small. */
     WayBack backUp() {
+        WayBack restore = backUpForThisCluster();
+        return () -> {
+            cluster.close();
+            cluster = TestCluster.start(directory.resolve(newFolder()), SERVERS);
+            restore.take();
+        };
+    }
+
+    WayBack backUpForThisCluster() {
         BackupAdmin source = cluster.admin().backups();
         Backup.Reply cut = source.capture(new Backup());
         Map<Backup.Capture, ByteString> states = new LinkedHashMap<>();
         cut.captures().forEach(capture -> states.put(capture, read(source, cut.id(), capture)));
-        return () -> {
-            cluster.close();
-            cluster = TestCluster.start(directory.resolve(newFolder()), SERVERS);
-            restore(cut.formats(), states);
-        };
+        return () -> restore(cut.formats(), states);
     }
 
     private static ByteString read(BackupAdmin source, String id, Backup.Capture capture) {

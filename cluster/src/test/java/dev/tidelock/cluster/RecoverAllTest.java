@@ -55,6 +55,20 @@ class RecoverAllTest {
     }
 
     @Test
+    void anUndeployedConnectorIsNamedIfItKeptOutcomes() {
+        try (TestCluster cluster = TestCluster.start(directory, SERVERS)) {
+            cluster.deploy("used", QUEUE);
+            put(cluster, "used", 1);
+            cluster.admin().undeploy(new Undeploy("used", true));
+            cluster.member("c1").admin().status(new Status(null));
+            cluster.crash("a1", "b1");
+            awaitStop(cluster, 0, "`recover --all`");
+
+            assertThat(recoverAll(cluster).connectors()).containsExactly("used");
+        }
+    }
+
+    @Test
     void noServerOfTheCatalogIsLeft() {
         try (TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1", "d1", "d2")) {
             cluster.deploy("kept", QUEUE, TestCluster.at("*", "d"));

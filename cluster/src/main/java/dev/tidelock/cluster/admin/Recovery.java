@@ -173,10 +173,10 @@ final class Recovery {
         return new Membership.Recovered(from, shards, connectors, message);
     }
 
-    /** Those with a part on a shard that passes the test. */
+    /** Those with a part, or with the outcomes that an undeploy has left, on a shard that passes the test. */
     private static Set<String> connectors(Catalog catalog, BiPredicate<String, Integer> test) {
-        return catalog.connectors().stream()
-                .map(catalog::requireDeployed)
+        return catalog.deployments().stream()
+                .filter(row -> !row.keepsNothing())
                 .filter(row -> Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other()))
                         .flatMap(layout -> layout.shards().stream())
                         .anyMatch(shard -> test.test(row.name(), shard)))

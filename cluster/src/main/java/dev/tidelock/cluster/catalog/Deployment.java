@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param toldTo the call that was answered with that count, once one was
  * @param steps null if none have been counted. An {@link Edit} then keeps those of the row before.
  * @param toForget while stopping, whether it is to be forgotten next, so that a kept take calls the stop off
+ * @param forced what a forced undeploy has given up copying. The connector then lacks that, and must never run again.
  */
 public record Deployment(
         String name,
@@ -35,7 +36,13 @@ public record Deployment(
         long dropped,
         @Nullable String toldTo,
         @Nullable StepCount steps,
-        boolean toForget) {
+        boolean toForget,
+        @Nullable GivenUp forced) {
+    public enum GivenUp {
+        ITEMS,
+        ITEMS_AND_OUTCOMES
+    }
+
     /** Of one part, between two shards. */
     public record Move(int from, int to) {}
 
@@ -44,7 +51,7 @@ public record Deployment(
     }
 
     public Deployment(String name, Stage stage, Layout layout, @Nullable Layout other, @Nullable Move move) {
-        this(name, stage, layout, other, move, 0, null, null, false);
+        this(name, stage, layout, other, move, 0, null, null, false, null);
     }
 
     /** What is being done to the connector's parts. */
@@ -88,6 +95,14 @@ public record Deployment(
             return word;
         }
 
+        /** Whether the deploy, change, move or undeploy can no longer be called off, and has not been. */
+        public boolean isCertain() {
+            return switch (this) {
+                case INSTALLING, FREEZING, REPLACING, THAWING, MOVING, STAYING, STOPPING, FORCING, ABANDONING -> false;
+                case RUNNING, RETIRING, SETTLING, CONCLUDING, DISCARDING, CLEARING, FORGETTING, STOPPED -> true;
+            };
+        }
+
         public boolean settled() {
             return this == RUNNING || this == STOPPED;
         }
@@ -119,7 +134,16 @@ public record Deployment(
 
     public Deployment at(Stage next) {
         return new Deployment(
-                name, next, next == Stage.STOPPED ? layout.retired() : layout, null, null, dropped, null, steps, false);
+                name,
+                next,
+                next == Stage.STOPPED ? layout.retired() : layout,
+                null,
+                null,
+                dropped,
+                null,
+                steps,
+                false,
+                null);
     }
 
     /** Whether it is stopped, and no client has left an outcome or a mark. */
@@ -128,15 +152,15 @@ public record Deployment(
     }
 
     public Deployment stopping(boolean andForget) {
-        return new Deployment(name, Stage.STOPPING, layout, null, null, dropped, null, steps, andForget);
+        return new Deployment(name, Stage.STOPPING, layout, null, null, dropped, null, steps, andForget, null);
     }
 
     public Deployment forgetting() {
-        return new Deployment(name, Stage.FORGETTING, layout, null, null, dropped, toldTo, steps, false);
+        return new Deployment(name, Stage.FORGETTING, layout, null, null, dropped, toldTo, steps, false, null);
     }
 
     public Deployment forgotten() {
-        return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps, false);
+        return new Deployment(name, Stage.STOPPED, layout.erased(), null, null, dropped, toldTo, steps, false, null);
     }
 
     /** This stopped row once a restore has emptied the shards. It gives up its id, which a layout of the backup may have too. */
@@ -146,11 +170,15 @@ public record Deployment(
     }
 
     public Deployment withLayout(Layout same) {
-        return new Deployment(name, stage, same, other, move, dropped, toldTo, steps, toForget);
+        return new Deployment(name, stage, same, other, move, dropped, toldTo, steps, toForget, forced);
+    }
+
+    public Deployment withForced(@Nullable GivenUp givenUp) {
+        return new Deployment(name, stage, layout, other, move, dropped, toldTo, steps, toForget, givenUp);
     }
 
     public Deployment withToldTo(String callId) {
-        return new Deployment(name, stage, layout, other, move, dropped, callId, steps, toForget);
+        return new Deployment(name, stage, layout, other, move, dropped, callId, steps, toForget, forced);
     }
 
     public Deployment withLayouts(UnaryOperator<Layout> change) {
@@ -163,11 +191,12 @@ public record Deployment(
                 dropped,
                 toldTo,
                 steps,
-                toForget);
+                toForget,
+                forced);
     }
 
     Deployment withSteps(@Nullable StepCount count) {
-        return new Deployment(name, stage, layout, other, move, dropped, toldTo, count, toForget);
+        return new Deployment(name, stage, layout, other, move, dropped, toldTo, count, toForget, forced);
     }
 
     /** How many steps the connector took in the deployments before {@link #layout}. */

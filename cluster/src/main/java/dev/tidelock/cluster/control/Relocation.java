@@ -11,9 +11,12 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.Exports;
 import dev.tidelock.cluster.shard.LeaderCalls;
 import dev.tidelock.cluster.shard.MoveOrders;
 import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.engine.Space;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.model.Part;
 import java.time.Duration;
@@ -69,6 +72,9 @@ final class Relocation {
         if (order(to, MoveOrders.EXPECT, expect)) {
             return arrived();
         }
+        // Heaps may have shrunk since the move was recorded.
+        Space space = order(from, Exports.SPACE, new Queries.PartOf(from, layout.id()));
+        Rollout.requireHandover(deployment.name(), space, _ -> true);
         locate(others(), place, to);
         var send = new MoveOrders.Send(target(from), to);
         boolean busy = order(from, MoveOrders.ANNOUNCE, send);

@@ -101,7 +101,7 @@ public final class Restores {
             writer.update(edit -> {
                 // A version names a deployment, so none of the backup's may be given out again.
                 edit.markBeyond(backup.catalog().version());
-                prepare(edit, request, plan);
+                prepare(edit, request, backup.catalog(), plan);
             });
             LOG.info(
                     "Restoring {} connectors into shards {}",
@@ -153,19 +153,29 @@ public final class Restores {
         return new Restore.Abandoned(unfinished || attempt.earlierWork().isPresent());
     }
 
-    private static void prepare(Edit edit, Restore request, RestorePlan plan) {
+    private static void prepare(Edit edit, Restore request, Catalog backup, RestorePlan plan) {
         Catalog target = edit.base();
         List<String> running = target.connectors();
         if (!running.isEmpty()) {
             throw RestorePlan.refuse("a restore needs a cluster without connectors, and this one has "
                     + running.getFirst() + (running.size() > 1 ? " and " + (running.size() - 1) + " more" : ""));
         }
+        target.deployments().stream()
+                .filter(stopped ->
+                        !stopped.keepsNothing() && backup.deployments().get(stopped.name()) == null)
+                .findFirst()
+                .ifPresent(stopped -> {
+                    throw RestorePlan.refuse("a restore would erase the outcomes that " + stopped.name()
+                            + " keeps for its clients; run `undeploy --forget` for it first");
+                });
         if (RestoreMark.in(target).equals(new RestoreMark(request.id(), Stage.OVER))) {
             throw RestorePlan.refuse("each restore needs an id of its own");
         }
         if (target.dataShards().isEmpty()) {
             throw Waiting.unavailable("the cluster is still waiting for its servers to join");
         }
+        // Servers of the backup's cluster may yet turn up at this one's addresses.
+        backup.history().clusterIds().forEach(edit::noteRival);
         plan.place(edit, MemoryPlan.OF_PROCESS.heapBytes());
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.erasedAs(edit.version())));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));

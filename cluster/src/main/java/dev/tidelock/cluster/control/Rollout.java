@@ -2,9 +2,9 @@ package dev.tidelock.cluster.control;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployment.GivenUp;
 import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Pruning;
@@ -66,7 +66,6 @@ final class Rollout {
     private @Nullable ClusterException refusal;
     private volatile boolean stranded;
     private volatile boolean copying;
-    private volatile @Nullable Undeploy forced;
     private volatile String hindrance = "its shards have not answered yet";
 
     Rollout(String name, CatalogWriter writer, Calls calls, LeaderCalls leaders, Room room) {
@@ -96,11 +95,6 @@ final class Rollout {
         return copying;
     }
 
-    /** Gives up copying what that forced undeploy drops. The connector then lacks items, so this rollout goes on until it is stopped. */
-    void endWith(Undeploy request) {
-        forced = request;
-    }
-
     /** Returns how many items were dropped, or throws why the connector was left as it was. */
     long run() {
         while (true) {
@@ -118,7 +112,7 @@ final class Rollout {
                 if (Conversion.isDue(deployment)) {
                     convert(deployment);
                 } else {
-                    record(orForcing(perform(deployment)), null);
+                    record(orForcing(deployment.forced(), perform(deployment)), null);
                 }
             } catch (ClusterException e) {
                 Waiting.sleep(RETRY_AFTER);
@@ -134,12 +128,12 @@ final class Rollout {
         }
     }
 
-    private Deployment orForcing(Deployment next) {
+    private Deployment orForcing(@Nullable GivenUp forced, Deployment next) {
         if (forced == null || next.stage() != Stage.RUNNING) {
             return next;
         }
         refusal = null;
-        return next.at(Stage.FORCING);
+        return next.at(Stage.FORCING).withForced(forced);
     }
 
     private void convert(Deployment deployment) {
@@ -206,7 +200,7 @@ final class Rollout {
             case STAYING -> relocation(deployment).stay();
             case SETTLING -> {
                 refusal = null;
-                yield relocation(deployment).settle((from, to) -> awaitChunks(layout, List.of(from), List.of(to)));
+                yield relocation(deployment).settle((from, to) -> awaitChunks(deployment, List.of(from), List.of(to)));
             }
             case RUNNING, STOPPED -> deployment;
         };
@@ -220,7 +214,7 @@ final class Rollout {
             Inheritance clients = closePorts(before, ports(layout));
             if (!layout.closedPorts().keySet().containsAll(clients.closedPorts().keySet())) {
                 // A port that goes has had its first client since the stock was counted.
-                return new Deployment(name, Stage.RETIRING, layout.withClosedPorts(clients.closedPorts()), before);
+                return deployment.withLayout(layout.withClosedPorts(clients.closedPorts()));
             }
             calls.all(layout.shards(), shard -> fill(target(layout, shard), null, Portion.CLIENTS, before, clients));
             new RedirectedStreams(calls, leaders).await(before, layout);
@@ -228,7 +222,7 @@ final class Rollout {
         if (before == null) {
             order(layout, Orders.THAW);
         } else {
-            awaitChunks(layout, before.shards(), layout.shards());
+            awaitChunks(deployment, before.shards(), layout.shards());
             order(before, Orders.REMOVE);
         }
         return deployment.at(Stage.RUNNING);
@@ -281,14 +275,17 @@ final class Rollout {
      * returns, since theirs may be the only files until then.
      *
      * <p>A connector whose copy is given up stands still from then on, since a take would keep a chunk that nobody waits for.
-     * Any other runs, even if an earlier leader of the catalog paused it here.
      */
-    private void awaitChunks(Layout layout, List<Integer> sources, List<Integer> shards) {
-        if (forced == null) {
+    private void awaitChunks(Deployment deployment, List<Integer> sources, List<Integer> shards) {
+        Layout layout = deployment.layout();
+        boolean withItems = deployment.forced() == null;
+        if (withItems) {
             order(layout, Orders.THAW);
         }
-        for (Undeploy end = forced; end == null || !end.forget(); end = forced) {
-            boolean withItems = end == null;
+        while (deployment.forced() != GivenUp.ITEMS_AND_OUTCOMES) {
+            if (writer.committed().deployments().stamp(name) != stamp) {
+                throw Waiting.unavailable("a forced undeploy has given its copy up");
+            }
             if (!withItems) {
                 var _ = drain(layout);
             }
@@ -328,7 +325,7 @@ final class Rollout {
                     ? decided
                     : deployment.endedBy(decided, countSteps(deployment.layout()));
         } catch (ClusterException e) {
-            if (Waiting.stopping() || forced != null) {
+            if (Waiting.stopping() || deployment.forced() != null) {
                 throw e;
             }
             refusal = e.kind() == ClusterException.Kind.REFUSED ? e : cannotStop(name, e);
@@ -362,7 +359,16 @@ final class Rollout {
                 .sum();
         Stage stage = dropped > 0 ? Stage.DISCARDING : frozen.drained() ? Stage.CLEARING : Stage.CONCLUDING;
         return new Deployment(
-                name, stage, layout.withClosedPorts(Layouts.closedPorts(left)), null, null, dropped, null, null, false);
+                name,
+                stage,
+                layout.withClosedPorts(Layouts.closedPorts(left)),
+                null,
+                null,
+                dropped,
+                null,
+                null,
+                false,
+                null);
     }
 
     private long countSteps(Layout layout) {
@@ -491,8 +497,10 @@ final class Rollout {
             if (!inheritance.losses().isEmpty()) {
                 throw unsafe(inheritance);
             }
-            // A replacement was rehearsed while the connector before it could still be thawed.
-            if (!replacing) {
+            // A replacement was weighed and rehearsed before it was recorded, but heaps may have shrunk since.
+            if (replacing) {
+                requireHandover(inheritance, shard -> room.space(shard, source.id()));
+            } else {
                 requireRoom(inheritance, source);
                 rehearse(after);
             }
@@ -545,10 +553,7 @@ final class Rollout {
         }
         Map<Integer, Space> spaces = new HashMap<>();
         IntFunction<Space> space = shard -> spaces.computeIfAbsent(shard, _ -> room.space(shard, before.id()));
-        inheritance
-                .carried()
-                .asMap()
-                .forEach((shard, buffers) -> requireHandover(name, space.apply(shard), buffers::contains));
+        requireHandover(inheritance, space);
         Map<Integer, Long> needs = inheritance.needs(shard -> space.apply(shard).usedBytes());
         List<String> shortages = room.reserve(name, before.id(), needs);
         if (!shortages.isEmpty()) {
@@ -557,6 +562,13 @@ final class Rollout {
                     shortages,
                     "take some items first, or spread it over more servers");
         }
+    }
+
+    private void requireHandover(Inheritance inheritance, IntFunction<Space> space) {
+        inheritance
+                .carried()
+                .asMap()
+                .forEach((shard, buffers) -> requireHandover(name, space.apply(shard), buffers::contains));
     }
 
     static void requireHandover(String name, Space source, Predicate<String> buffers) {

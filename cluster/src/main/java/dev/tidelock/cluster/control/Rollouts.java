@@ -3,6 +3,8 @@ package dev.tidelock.cluster.control;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployment.GivenUp;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -14,6 +16,7 @@ import dev.tidelock.cluster.upgrade.Conversion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -65,7 +68,14 @@ final class Rollouts {
                 && !running.result().isDone()
                 && running.rollout().isCopying()) {
             var _ = glance(name, row.layout());
-            running.rollout().endWith(request);
+            writer.update(edit -> {
+                Deployment now = edit.base().deployed(name);
+                if (now != null
+                        && (now.stage() == Stage.RETIRING || now.stage() == Stage.SETTLING)
+                        && (now.forced() == null || request.forget())) {
+                    edit.put(now.withForced(request.forget() ? GivenUp.ITEMS_AND_OUTCOMES : GivenUp.ITEMS));
+                }
+            });
         }
     }
 
@@ -98,15 +108,21 @@ final class Rollouts {
             if (mayBeCopying && running.rollout().isCopying()) {
                 return 0;
             }
-            Deployment row = writer.committed().deployments().get(name);
-            String work = row != null && Conversion.isDue(row)
-                    ? "the conversion of " + name + " from an earlier release's format"
-                    : "the change to " + name + " is recorded, and";
-            throw Waiting.unavailable(
-                    work + " will go on when it can: " + running.rollout().hindrance());
+            throw Waiting.unavailable(outlook(name) + ": " + running.rollout().hindrance());
         }
         latest.remove(name);
         return Waiting.result(running.result());
+    }
+
+    private String outlook(String name) {
+        Deployment row = Objects.requireNonNull(writer.committed().deployments().get(name));
+        if (Conversion.isDue(row)) {
+            return "the conversion of " + name + " from an earlier release's format will go on when it can";
+        }
+        return "the change to " + name + " is recorded, "
+                + (row.stage().isCertain() || row.forced() != null
+                        ? "and will go on when it can"
+                        : "but may be called off, so repeat the command");
     }
 
     /** Waits for a rollout that an earlier request began, whose refusal is not this caller's. */

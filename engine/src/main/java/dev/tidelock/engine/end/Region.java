@@ -143,7 +143,9 @@ public abstract class Region {
 
     /** To be asked once the turn has fired. */
     public Search search() {
-        return (run.isQueued() && context.firing.isBehind()) || isSearching() ? Search.PENDING : Search.FOUND_NONE;
+        return (run.isQueued() && context.firing.isBehind()) || isSearching() || isResting()
+                ? Search.PENDING
+                : Search.FOUND_NONE;
     }
 
     public void afterNextRun(Consumer<Search> listener) {
@@ -158,7 +160,8 @@ public abstract class Region {
         run();
         if (!awaitingRun.isEmpty()) {
             Search unfinished = part.steps == stepsBefore ? Search.PENDING : Search.FOUND_STEPS;
-            Search search = run.isQueued() || isSearching() || isUnsettled() ? unfinished : Search.FOUND_NONE;
+            Search search =
+                    run.isQueued() || isSearching() || isResting() || isUnsettled() ? unfinished : Search.FOUND_NONE;
             List<Consumer<Search>> listeners = awaitingRun;
             awaitingRun = List.of();
             listeners.forEach(listener -> listener.accept(search));
