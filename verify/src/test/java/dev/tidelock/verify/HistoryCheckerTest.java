@@ -265,6 +265,22 @@ class HistoryCheckerTest {
                 .isTrue();
     }
 
+    @Test
+    void alsoIfEachOfThemHasManyWaysForACellToFail() {
+        Connector counter = Treo.compileText("main", Treo.libraryImports() + """
+                main(a, x) { fifofull<0>(p, q) transformer<"value + 1">(q, r) fifo1(r, p) lossy(p, x) odd(a, a, a, x) }
+                odd(a?, b?, c?, d!) { #RBA $m = 0; {a, b, c} $m' = a {a, b, c, d} d = $m + a + b + c }""", Map.of());
+        StringBuilder history = new StringBuilder("x -1 0 9 s");
+        for (int put = 1; put <= 30; put++) {
+            history.append("; a %1$d %1$d0 %1$d9 s%1$d".formatted(put));
+        }
+        assertThat(check(new HistoryChecker(Map.of("c", counter)).fresh(true), history.toString())
+                        .undecided())
+                .singleElement()
+                .asString()
+                .contains("ran out");
+    }
+
     /** Items pass a buffer and then the channels, and the reader gets {@code got} and no more. */
     private Findings checkFile(String channels, List<String> put, List<String> got) throws IOException {
         List<String> lines = new ArrayList<>();

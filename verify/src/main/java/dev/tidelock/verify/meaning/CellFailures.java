@@ -60,7 +60,7 @@ public final class CellFailures {
     }
 
     /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
-    public static Predicate<Cell> at(
+    public static CellFailures at(
             Wiring wiring,
             BitSet channels,
             Function<Cell, @Nullable Value> contents,
@@ -68,7 +68,16 @@ public final class CellFailures {
             Offers offers) {
         CellFailures failures = new CellFailures(wiring, contents, isFirstItem, offers);
         channels.stream().forEach(failures::evaluate);
-        return cell -> failures.cutShort || failures.failing.contains(cell);
+        return failures;
+    }
+
+    public boolean mayFail(Cell cell) {
+        return cutShort || failing.contains(cell);
+    }
+
+    /** In nodes visited and expressions evaluated. */
+    public long work() {
+        return Math.min(work, WORK_LIMIT);
     }
 
     private void evaluate(int channel) {

@@ -36,6 +36,9 @@ final class Options {
     private final boolean priorities;
     private final BitSet unsureRegions = new BitSet();
 
+    /** Spent on finding the cells that may fail. */
+    long work;
+
     /** Set once a list was too long to make in full. */
     boolean incomplete;
     /** Why the context last ruled out a move. */
@@ -258,12 +261,13 @@ final class Options {
 
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        Predicate<CellFailures.Cell> fails =
+        CellFailures failures =
                 CellFailures.at(wiring, region.cellReaders, this::content, store.firstItems::has, this::offers);
+        work += failures.work();
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {
                 Item content = store.cell(channel, cell);
-                if (content != null && fails.test(new CellFailures.Cell(channel, cell))) {
+                if (content != null && failures.mayFail(new CellFailures.Cell(channel, cell))) {
                     Move aside = Move.deadLetter(number, channel, cell, content);
                     if (foresight.viable(aside)) {
                         moves.add(aside);

@@ -162,7 +162,7 @@ public final class Search {
     }
 
     private long work() {
-        return movesMade + enumerator.work() + store.keyed.work();
+        return movesMade + options.work + enumerator.work() + store.keyed.work();
     }
 
     /** Returns to the state in which it began if it fails. */
