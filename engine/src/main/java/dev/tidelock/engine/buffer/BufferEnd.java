@@ -552,7 +552,6 @@ public final class BufferEnd extends OwnEnd {
         lane.refresh();
         changed();
         region.roomChanged();
-        region.part.noteActivity();
         if (half != null) {
             half.changed();
         }

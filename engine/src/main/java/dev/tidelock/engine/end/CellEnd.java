@@ -66,7 +66,6 @@ public final class CellEnd extends OwnEnd {
         @Override
         protected void reviewed() {
             changed();
-            region.part.noteActivity();
         }
     }
 }

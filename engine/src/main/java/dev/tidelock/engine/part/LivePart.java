@@ -182,7 +182,10 @@ public final class LivePart {
         searchesAside.close();
     }
 
-    /** Something has come from outside, which may set items moving through all the buffers. */
+    /**
+     * Something has come from outside, which may set items moving through all the buffers. It is not for what the part's own steps
+     * can cause, such as crossing a limit, or a ring would never rest.
+     */
     public void noteActivity() {
         allowIdleSteps(IDLE_STEPS + 2L * changedInRecord.length);
     }

@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.model.Settings;
 import dev.tidelock.model.Value;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /** Steps that serve no port run at full speed if they must come to an end, and slowly if they need not. */
 class InnerStepsTest {
+    private static final String RING =
+            "(in, out) { fifofull<0>(a, b) filter<\"value >= 0\">(b, c) fifo1(c, a) sync(in, out) }";
+
     @Test
     void aBatchCrossesAShardWithoutPortsWithoutResting() {
         Lockstep cluster = new Lockstep(
@@ -71,10 +75,17 @@ class InnerStepsTest {
 
     @Test
     void aRingThatTurnsForEverRests() {
-        Lockstep cluster = new Lockstep(
-                "(in, out) { fifofull<0>(a, b) filter<\"value >= 0\">(b, c) fifo1(c, a) sync(in, out) }", "");
+        Lockstep cluster = new Lockstep(RING, "");
         long before = cluster.count("steps");
         cluster.run(1000);
         assertThat(cluster.count("steps") - before).isBetween(1L, 10_000L);
+    }
+
+    @Test
+    void evenIfEachTurnCrossesALimit() {
+        Lockstep cluster = Lockstep.of(Scenario.compile(RING), "", new Settings(Settings.DEFAULT.patienceMs(), 1L));
+        long before = cluster.count("steps");
+        cluster.run(100);
+        assertThat(cluster.count("steps") - before).isBetween(1L, 1000L);
     }
 }
