@@ -7,7 +7,7 @@
 **Cause.** `Waits` supposed that the source which had passed the idle reader had any item. That passed all three filters, so the readers were kept for a step that no item takes.
 
 **Fix.** A wait rests on what has been seen. A supposed item is dropped wherever the request can do without it. And if it matters to the step, its source counts only once it has been seen with an item that
-suits the request (`Sightings`). One such request is examined before each pass. Either half alone is too little: the first still holds a pool of workers beside the filter, and hides a partner behind a filter that overlaps.
+suits the request (`Sightings`). Such requests are examined before each pass. Either half alone is too little: the first still holds a pool of workers beside the filter, and hides a partner behind a filter that overlaps.
 
 **Failed attempt.** Not watching sources that a lower fragment holds. A reader behind overlapping filters then starved across a cut.
 
@@ -16,4 +16,4 @@ starve. On paper it can so hold steps back in vain, but six shapes that were tri
 
 **Test.** `IdleReaderTest`.
 
-**Cost.** One more search for each pass, while a request that has been passed waits behind an expression.
+**Cost.** Up to 16 more searches for each pass, while a request that has been passed waits behind an expression.

@@ -29,8 +29,10 @@ public final class Prospects {
      * It crosses the border if it has flow on a cut wire of the first fragment.
      *
      * @param guessedSources those of its ends that are only supposed, and whose items matter to it
+     * @param badEnd the end whose item is blamed, if an expression fails in it
      */
-    public record Candidate(List<Integer> ends, boolean crossesBorder, List<Integer> guessedSources) {}
+    public record Candidate(
+            List<Integer> ends, boolean crossesBorder, List<Integer> guessedSources, OptionalInt badEnd) {}
 
     /** What a search with no shortcut says of the request at an end. Only the first two prove that it has no step. */
     public sealed interface Chance {
@@ -52,6 +54,7 @@ public final class Prospects {
     private final Search search;
     private final Sieves sieves;
     private final List<Integer> gates;
+    private final boolean hasRivals;
     private @Nullable Judge judge;
 
     /** Whether a search for the last question, or for a rival, ran past its limit. */
@@ -68,6 +71,7 @@ public final class Prospects {
                 .filter(this::isGate)
                 .boxed()
                 .toList();
+        hasRivals = gates.stream().anyMatch(gate -> !circuit.isBorder(gate));
     }
 
     /** Sets the state that later questions are about. A supposed end counts as ready even if it is not. */
@@ -122,7 +126,7 @@ public final class Prospects {
 
     /** Whether one candidate may rule out another. */
     public boolean hasRivals() {
-        return gates.stream().anyMatch(gate -> !circuit.isBorder(gate));
+        return hasRivals;
     }
 
     /** Such a step that has no rival at all. An automaton that sees only part of its region looks for no other. */
@@ -264,7 +268,11 @@ public final class Prospects {
                 .filter(end ->
                         circuit.kind[end] == Kind.SOURCE && colouring.inspected[end] && !supposition.actual.ready(end))
                 .toList();
-        return new Candidate(List.copyOf(ends), crossesBorder, guessed);
+        return new Candidate(
+                List.copyOf(ends),
+                crossesBorder,
+                guessed,
+                colouring.failure == null ? OptionalInt.empty() : OptionalInt.of(colouring.failure.origin()));
     }
 
     /** As a view, it has all the supposed ends. As ends, for the judge, it has only those that the candidate uses. */

@@ -163,7 +163,9 @@ final class Attempts {
         int[] taken = outOfTurn.length > 0
                 ? outOfTurn
                 : IntStream.concat(
-                                uses(step).filter(end -> isOwed(end) || view.waits.keepsFrom(step, end)),
+                                IntStream.range(0, step.uses())
+                                        .filter(use -> isOwed(step.end(use)) || view.waits.keepsFrom(step, use))
+                                        .map(step::end),
                                 ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
                         .toArray();
         if (taken.length > 0) {

@@ -8,7 +8,6 @@ import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
@@ -76,6 +75,13 @@ final class Waits {
         /** The ends of the steps that it has kept back. */
         final BitSet delayed = new BitSet();
 
+        /** The sources at which only some items may suit the request. */
+        final List<Integer> sifted;
+
+        /** Those that have had another item, in this wait or an earlier one of the request. */
+        final BitSet mixed = new BitSet();
+
+        long keptSince;
         Timers.Timer timer;
 
         Wait(Lane lane, List<Integer> ends) {
@@ -83,16 +89,23 @@ final class Waits {
             this.since = lane.since;
             this.ends = ends;
             this.passedSince = passedSince(lane);
+            this.sifted = sightings.sifted(lane, ends);
+            lastPause(lane).ifPresent(pause -> mixed.or(pause.mixed));
             this.rarest = findRarest();
-            this.limitNanos = patienceNanos(lane);
+            this.limitNanos = lastPause(lane).map(Pause::patienceNanos).orElse(patienceNanos);
             this.timer = context.timers.after(2 * Math.max(age(lane), patienceNanos), this::giveUp);
+        }
+
+        /** How long an end may take to come back. Where only some items suit, one is known to have come since the last wait. */
+        private long pauseNanos(int end, long nowTicket) {
+            return Math.max(view.end(end).usage.pauseNanos(nowTicket), mixed.get(end) ? nowTicket - passedSince : 0);
         }
 
         private int findRarest() {
             long nowTicket = context.ticket();
             return ends.stream()
                     .filter(end -> view.end(end).usage.lastTicket() > passedSince)
-                    .max(Comparator.comparingLong(end -> view.end(end).usage.pauseNanos(nowTicket)))
+                    .max(Comparator.comparingLong(end -> pauseNanos(end, nowTicket)))
                     .orElseThrow();
         }
 
@@ -100,8 +113,7 @@ final class Waits {
         private void reviseRarest() {
             int other = findRarest();
             long nowTicket = context.ticket();
-            if (2 * view.end(other).usage.pauseNanos(nowTicket)
-                    > 3 * view.end(rarest).usage.pauseNanos(nowTicket)) {
+            if (2 * pauseNanos(other, nowTicket) > 3 * pauseNanos(rarest, nowTicket)) {
                 rarest = other;
             }
         }
@@ -116,27 +128,62 @@ final class Waits {
                     helped.put(lane.end, ends);
                 }
                 end();
-            } else if (!keeps
-                    && (view.end(rarest).hasSupply()
-                            || view.end(rarest).usage.pauseNanos(context.ticket()) < roundTripsNanos(ends))) {
+            } else if (!keeps && (isBack(rarest) || pauseNanos(rarest, context.ticket()) < roundTripsNanos(ends))) {
                 context.count(Counter.WAITS);
                 keeps = true;
-                timer.cancel();
-                long pauseNanos = longestPauseNanos();
-                isCutShort = Math.min(pauseNanos, age(lane)) > limitNanos;
-                long keepNanos = Math.min(2 * Math.min(pauseNanos, age(lane) / 2), limitNanos);
-                timer = context.timers.after(keepNanos + roundTripsNanos(ends), this::giveUp);
+                keptSince = context.nowNanos;
+                setLimit();
             }
         }
 
+        private void setLimit() {
+            timer.cancel();
+            long pauseNanos = longestPauseNanos();
+            isCutShort = Math.min(pauseNanos, age(lane)) > limitNanos;
+            long keepNanos = Math.min(2 * Math.min(pauseNanos, age(lane) / 2), limitNanos);
+            timer = context.timers.after(
+                    Math.max(0, keptSince + keepNanos + roundTripsNanos(ends) - context.nowNanos), this::giveUp);
+        }
+
         private boolean isMet() {
-            return ends.stream().allMatch(Waits.this::isAtHand);
+            return ends.stream().allMatch(this::isAtHand);
+        }
+
+        private boolean isAtHand(int end) {
+            return view.holds(view.end(end)) && !view.end(end).isBlocked() && isBack(end);
+        }
+
+        private boolean isBack(int index) {
+            LiveEnd end = view.end(index);
+            Patience limit = new WorkLimit(view);
+            return end.hasSupply()
+                    && (!sifted.contains(index)
+                            || view.isDiscarded()
+                            || end.lanes().stream()
+                                    .anyMatch(item -> item.isFree() && sightings.suits(lane, ends, item, limit)));
+        }
+
+        /** Whether the item is no partner. The wait then allows for a longer pause at its source. */
+        boolean letsGo(Lane item) {
+            int source = item.end.viewIndex;
+            if (!sifted.contains(source)
+                    || (!keeps && mixed.get(source))
+                    || sightings.suits(lane, ends, item, new WorkLimit(view))) {
+                return false;
+            }
+            if (!mixed.get(source)) {
+                mixed.set(source);
+                if (keeps) {
+                    setLimit();
+                }
+            }
+            return true;
         }
 
         private long longestPauseNanos() {
             return ends.stream()
                     .filter(end -> !isAtHand(end))
-                    .mapToLong(end -> view.end(end).usage.pauseNanos(context.ticket()))
+                    .mapToLong(end -> pauseNanos(end, context.ticket()))
                     .max()
                     .orElse(0);
         }
@@ -172,12 +219,16 @@ final class Waits {
             long nowTicket = context.ticket();
             pauses.put(
                     request.end,
-                    new Pause(nowTicket, nowTicket + (keeps && !isRepeatedAtOnce ? age(request) : 0), limitNanos));
+                    new Pause(
+                            nowTicket,
+                            nowTicket + (keeps && !isRepeatedAtOnce ? age(request) : 0),
+                            limitNanos,
+                            request.end.equals(lane.end) ? mixed : new BitSet()));
         }
     }
 
     /** When the last wait for a request was over, when the next may begin, and how long that may be. */
-    private record Pause(long fromTicket, long untilTicket, long patienceNanos) {}
+    private record Pause(long fromTicket, long untilTicket, long patienceNanos, BitSet mixed) {}
 
     final Rotation rotation;
     private final Region region;
@@ -241,10 +292,14 @@ final class Waits {
                         .map(Map.Entry::getKey));
     }
 
-    /** Whether the step must leave that end to an older request. Within one fragment, a request that has timed out waits for none. */
-    boolean keepsFrom(Step step, int end) {
-        Wait wait = waits.get(end);
-        if (wait == null || !wait.keeps) {
+    /** Whether the step must leave the end of that use to an older request. Within one fragment, a request that has timed out waits for none. */
+    boolean keepsFrom(Step step, int keptUse) {
+        Wait wait = waits.get(step.end(keptUse));
+        if (wait == null) {
+            return false;
+        }
+        Lane item = view.finder.lane(step.end(keptUse), step.choice(keptUse));
+        if ((item != null && wait.letsGo(item)) || !wait.keeps) {
             return false;
         }
         boolean local = true;
@@ -319,7 +374,10 @@ final class Waits {
                     .filter(this::isDue)
                     .toList());
         }
-        sightings.next(ENDS_EXAMINED_AT_A_TIME).filter(this::isDue).ifPresent(this::examineBesideItem);
+        if (!sightings.isEmpty()) {
+            WorkLimit limit = new WorkLimit(view);
+            sightings.showNext(ENDS_EXAMINED_AT_A_TIME, lane -> !isDue(lane) || examineBesideItem(lane, limit));
+        }
         if (!waits.isEmpty()) {
             waits.values().stream().distinct().toList().forEach(Wait::proceed);
         }
@@ -344,11 +402,6 @@ final class Waits {
     private void planAfresh() {
         view.attempts.reconsider();
         region.schedule();
-    }
-
-    private boolean isAtHand(int index) {
-        LiveEnd end = view.end(index);
-        return end.hasSupply() && view.holds(end) && !end.isBlocked();
     }
 
     private long age(Lane lane) {
@@ -386,26 +439,33 @@ final class Waits {
         }
     }
 
-    private void examineBesideItem(Lane lane) {
+    /** Returns whether the limit sufficed. */
+    private boolean examineBesideItem(Lane lane, WorkLimit limit) {
+        boolean hasWholeTurn = limit.isUntouched();
         try {
-            stepFor(lane, new WorkLimit(view)).ifPresent(step -> begin(lane, step.ends()));
+            stepFor(lane, limit).ifPresent(step -> begin(lane, step.ends()));
+            return true;
         } catch (Patience.RanOut _) {
-            sightings.supposeSuited(lane);
+            if (hasWholeTurn) {
+                sightings.supposeSuited(lane);
+            }
+            return false;
         }
     }
 
     private boolean isDue(Lane lane) {
         LiveEnd end = lane.end;
-        Pause pause = pauses.get(end);
         return !end.definition.lossy()
                 && end.custody != Custody.ABOVE
                 && !waits.containsKey(end.viewIndex)
-                && (pause == null || pause.fromTicket < unservedSince(lane) || pause.untilTicket <= context.ticket());
+                && lastPause(lane)
+                        .filter(pause -> pause.untilTicket > context.ticket())
+                        .isEmpty();
     }
 
-    private long patienceNanos(Lane lane) {
-        Pause pause = pauses.get(lane.end);
-        return pause == null || pause.fromTicket < unservedSince(lane) ? patienceNanos : pause.patienceNanos;
+    /** Each request begins anew. */
+    private Optional<Pause> lastPause(Lane lane) {
+        return Optional.ofNullable(pauses.get(lane.end)).filter(pause -> pause.fromTicket >= unservedSince(lane));
     }
 
     static long unservedSince(Lane lane) {
@@ -462,11 +522,11 @@ final class Waits {
                 && ends.stream().anyMatch(end -> end.usage.lastTicket() > since);
     }
 
-    /** What is used behind a watch that still stands could not have served the request. */
+    /** What a lower fragment uses behind a watch that still stands could not have served the request. */
     private static boolean hasPassed(LiveEnd end, long sinceTicket) {
         return end.usage.lastTicket() > sinceTicket
                 && Outlook.isInService(end)
-                && !(end instanceof MirrorEnd mirror && mirror.want == Messages.Loans.Want.WATCH_SIEVED);
+                && (end.servedTicket > sinceTicket || !Sightings.isSieved(end));
     }
 
     private void begin(Lane lane, List<Integer> ends) {

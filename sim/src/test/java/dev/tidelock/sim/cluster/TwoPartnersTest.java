@@ -108,4 +108,49 @@ class TwoPartnersTest {
         assertThatThrownBy(() -> aPatienceThatWasChosenDoesNotGrow(Settings.DEFAULT.patienceMs(), 20_000))
                 .isInstanceOf(AssertionError.class);
     }
+
+    /** A take needs a truck and an order of 3. Other orders come between them, and are dropped, refused or read elsewhere. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', 600, 200, 1, other",
+        "'', 600, 200, 1, writer",
+        "'', 600, 200, 2, writer",
+        "'', 600, 200, 0, writer",
+        "'', 600, 20, 1, writer",
+        "'', 6000, 100, 1, writer",
+        "order=0 truck=1 out=2, 600, 200, 1, other",
+        "order=1 m=1 spareOrder=1 twos=1 truck=0 out=0, 600, 20, 1, other",
+        "order=1 m=1 spareOrder=1 twos=1 truck=0 out=0, 600, 200, 2, writer",
+        "order=0 m=0 out=0 truck=1 spareTruck=1, 600, 20, 2, other"
+    })
+    void anItemThatDoesNotSuitEndsNoWait(String placement, int periodMillis, int gapMillis, int unsuited, String from) {
+        Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
+                (order, truck, spareOrder, spareTruck, twos, out) {
+                  filter<"9 / value == 3">(order, m) filter<"value == 2">(order, twos)
+                  xrouter(m, spareOrder, x) xrouter(truck, spareTruck, y) syncdrain(x, y) sync(x, out)
+                }""", placement);
+        List<Service> rivals =
+                Stream.of("spareOrder", "spareTruck", "twos").map(cluster::open).toList();
+        Service truck = cluster.open("truck");
+        Service writer = cluster.open("order", "writer");
+        Service other = from.equals("writer") ? writer : cluster.open("order", from);
+        Service out = cluster.open("out");
+        Runnable load = () -> {
+            rivals.forEach(rival -> rival.keepOpen(2));
+            long phase = cluster.millis() % periodMillis;
+            if (phase == 0) {
+                truck.keepOpen(1);
+            } else if (phase == periodMillis * 2 / 3) {
+                writer.keepOpen(1, Service.item(3));
+            } else if (phase % gapMillis == 0) {
+                other.keepOpen(1, Service.item(unsuited));
+            }
+        };
+        for (int takes = 1; takes <= 3; takes++) {
+            cluster.run(periodMillis + 70, load);
+            out.keepOpen(1);
+            cluster.run(10L * periodMillis, load);
+            assertThat(out.completions()).isEqualTo(takes);
+        }
+    }
 }
