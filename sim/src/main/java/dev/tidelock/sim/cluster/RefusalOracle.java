@@ -12,6 +12,7 @@ import dev.tidelock.sim.cluster.RegionReference.Supply;
 import dev.tidelock.verify.Call;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -144,6 +145,8 @@ final class RefusalOracle {
         private final Map<Integer, Set<Optional<Supply>>> seen = new TreeMap<>();
 
         private final Map<Integer, Long> limits = new HashMap<>();
+        private final Map<Integer, Long> firstPositions = new HashMap<>();
+        private final Set<Integer> usedBuffers = new HashSet<>();
         private boolean hasBusyCell;
         private boolean isEnding;
 
@@ -201,6 +204,9 @@ final class RefusalOracle {
         }
 
         private void lookAtBuffer(ProgressOracle.State state, int end) {
+            if (state.position(end) > firstPositions.computeIfAbsent(end, state::position)) {
+                usedBuffers.add(end);
+            }
             long limit = limits.merge(end, state.limit(end), Math::min);
             if (!state.certain(end) || state.position(end) >= limit) {
                 note(end, false, null);
@@ -244,12 +250,13 @@ final class RefusalOracle {
                 return;
             }
             world.count("refusal is checked");
+            Set<Integer> used = usedEnds(knownNanos);
             Supply request = new Supply(portIn(first, lane), ask.call.value());
             checkState(
                     !Sets.cartesianProduct(lines).stream()
                             .map(choice ->
                                     choice.stream().flatMap(Optional::stream).collect(Collectors.toSet()))
-                            .allMatch(others -> region.reference().serves(request, others)),
+                            .allMatch(others -> region.reference().serves(request, others, used)),
                     "%s#%s, which timed out at %s ms, was refused by %s ms, though it had a step among %s",
                     lane,
                     ask.call.seq(),
@@ -262,6 +269,19 @@ final class RefusalOracle {
                                     .end())
                             .map(end -> end.kind() + " " + end.name())
                             .toList());
+        }
+
+        private Set<Integer> usedEnds(long sinceNanos) {
+            Set<Integer> used = new HashSet<>(usedBuffers);
+            lanes.forEach((other, asks) -> {
+                if (asks.values().stream()
+                        .filter(each -> each.settledNanos >= sinceNanos)
+                        .map(each -> world.auditor.settlement(each.call.client(), each.call.seq()))
+                        .anyMatch(outcome -> outcome != null && outcome.refusal() == null)) {
+                    used.add(portIn(first, other));
+                }
+            });
+            return used;
         }
 
         private boolean isContent(Optional<Supply> supply) {

@@ -32,7 +32,7 @@ final class RegionReference {
         }
     }
 
-    private record Question(Supply request, Set<Supply> others) {}
+    private record Question(Supply request, Set<Supply> others, Set<Integer> usedEnds) {}
 
     private final List<String> nodes = new ArrayList<>();
     private final List<Connector.Port> ports = new ArrayList<>();
@@ -76,9 +76,13 @@ final class RegionReference {
         return count(Primitive.Lossy.class) + count(Primitive.PriorityMerger.class) > 0;
     }
 
-    /** Whether an allowed step serves the request, if the region has only that and the others. */
-    boolean serves(Supply request, Set<Supply> others) {
-        return answers.computeIfAbsent(new Question(request, others), _ -> {
+    /**
+     * Whether an allowed step serves the request, if the region has only that and the others.
+     *
+     * @param usedEnds those at which steps took place about then
+     */
+    boolean serves(Supply request, Set<Supply> others, Set<Integer> usedEnds) {
+        return answers.computeIfAbsent(new Question(request, others, usedEnds), _ -> {
             Request asked = new Request("" + request.end(), "asked", request.value());
             List<Request> pending = new ArrayList<>(List.of(asked));
             Map<State.Cell, Value> contents = new HashMap<>();
@@ -95,7 +99,17 @@ final class RegionReference {
             }
             State state = new State(Map.of(), contents);
             List<Step> steps = reference.steps(state, pending);
+            // The reference also joins unrelated firings. One that may fire alone must, so if it has, it was no
+            // partner.
+            List<Map<Request, Value>> firedAlone = steps.stream()
+                    .filter(Step::connected)
+                    .map(Step::served)
+                    .filter(served -> !served.isEmpty() && !served.containsKey(asked))
+                    .filter(served -> served.keySet().stream()
+                            .allMatch(other -> usedEnds.contains(Integer.valueOf(other.port()))))
+                    .toList();
             return steps.stream()
+                    .filter(step -> step.parts().stream().noneMatch(firedAlone::contains))
                     .anyMatch(step ->
                             step.served().containsKey(asked) && closed.stream().noneMatch(step.served()::containsKey));
         });
