@@ -130,12 +130,12 @@ Later ranges found more. `SimulationTest` runs a seed or more of each row.
 | Polled 5353 | A low put was refused for a high one whose expression failed. | The same |
 | Polled 6724 | A put that a folded filter drops was refused with the next. | The same |
 | Polled 2926, 8891, 9736 | A put was refused at a join's last places while another input had a round. | The same |
-| Polled 19496, 22936, 23181 | The root ruled a low put out by a lower fragment's offer of a high item, which that fragment had just given to a take. | The engine's. **Not mended.** `FarQuestions` asks only about a buffer that looks empty or full, and would have to ask about a rival too. |
+| Polled 19496, 22936, 23181 | The root ruled a low put out by a lower fragment's offer of a high item, which that fragment had just given to a take. | [The engine's](bugs/departed-rival-refuses-low-put.md) |
 | 2023137, 2025627, 2034042, 2048247 | A full disk had closed a buffer of the step. | The oracle's. It now reads both limits from the logs after each commit. |
 | 2024711 | `max-bytes` had been reached, and the leader had yet to hear that it no longer was. | The oracle's. A limit now counts for three more periods of the hosts' exchange. |
 | 2055891 | A `lossy` could pass its item only into a failing expression before a closed buffer. The reference would lose it, but no failure may drop an item silently. | The oracle's |
-| 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | Open. An excuse in the oracle was [judged too weak](changed-tests.md), and taken out again. |
+| 2038526, 2045698 | A `lossy` lay before a low input, and the high one flowed. The item may be lost only at the instant of that unrelated firing. That is allowed alone, and so fires alone: its requests do not stay free. | The oracle's. A first excuse was [judged too weak](changed-tests.md). It now holds only if the logs show a step at each end of that firing. |
 
-Firing the last kind together would turn such a refusal into a loss. It would need two step ids for one decision, and was not tried.
+Firing the last kind together would turn such a refusal into a loss. The [rules](context-dependence.md#steps) forbid that, as they did in 0.4.0, and `AgreementTest` fails an automaton that does it. So the two oracles had contradicted each other.
 
 Mixed seeds 3,100,000 to 3,119,999 all passed on c8abb455.

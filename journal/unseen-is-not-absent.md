@@ -13,6 +13,7 @@
 | An empty reading half, or a full writing half | The other half has answered a question that was put after the timeout (`Questions`), and what it announced has come |
 | An empty or full buffer whose other end is held by another shard's rounds | Those that were under way at the timeout are over (`FarUses`) |
 | Any such end in a lower fragment, or a cell that is held there | Its home has answered likewise (`FarQuestions`) |
+| A possible rival that another fragment holds | Likewise |
 | A fragment that has dropped out of the tree | It is back or silent, or 1 s has passed (`LostFragments`) |
 | A port that can be a reason, with a client that lacks an earlier request (`LiveEnd.awaitsWord`) | That has come, or the port's 2 s for it have passed (`Gaps`) |
 | Such a port with a client that is [awaited](awaited-clients.md) (likewise) | That is back, or its lease is over |

@@ -305,9 +305,9 @@ public abstract class LiveEnd {
         return awaitsItems() && !hasSupply();
     }
 
-    /** Whether its home can be asked if it {@link #mayHaveUnseen}. No client is told that a request has arrived, so ports need not be. */
+    /** Whether its home can be asked if it {@link #mayHaveUnseen}. */
     public boolean answersQuestions() {
-        return !kind().port();
+        return false;
     }
 
     public boolean isAlwaysSupplied() {

@@ -96,6 +96,11 @@ public abstract class OwnEnd extends LiveEnd {
         return false;
     }
 
+    @Override
+    public boolean answersQuestions() {
+        return true;
+    }
+
     /** A step needs the end, and cannot have it. No further round may block it for now. */
     public void needRefused() {}
 

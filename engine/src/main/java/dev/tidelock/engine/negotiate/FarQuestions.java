@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets {@link Closings} ask a buffer or cell in a lower fragment whether something is on its way there. The question goes the way
+ * Lets {@link Closings} ask an end in a lower fragment whether its offer is still true. The question goes the way
  * of loans, and the answer rides on the end's offer, so it never overtakes the item.
  */
 final class FarQuestions {
@@ -47,8 +47,19 @@ final class FarQuestions {
         return true;
     }
 
-    private static boolean mayBeOutdated(MirrorEnd mirror) {
-        return mirror.kind() == End.Kind.CELL ? mirror.custody != Custody.HERE : !mirror.hasSupply();
+    /**
+     * No client is told that a request has arrived, so an empty port is not asked. But clients do hear of a step, by which another holder
+     * may have used up a rival.
+     */
+    private boolean mayBeOutdated(MirrorEnd mirror) {
+        if (mirror.kind() == End.Kind.CELL) {
+            return mirror.custody != Custody.HERE;
+        }
+        return mirror.hasSupply()
+                ? mirror.custody != Custody.HERE
+                        && !mirror.definition.lossy()
+                        && negotiation.view().scope.prospects().hasRivals()
+                : !mirror.kind().port();
     }
 
     void receive(int asker, Messages.Loans loans) {

@@ -1,7 +1,6 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,11 +122,10 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runPolled, seed, 1).failures()).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say, and skipped while it does. */
     @ParameterizedTest
     @ValueSource(longs = {2038526, 2045698})
-    void noLowPutBeforeALossyIsRefusedWhileTheHighInputFlows(long seed) {
-        assumeThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
+    void aHighInputThatFiresAloneGivesALowPutBeforeALossyNoStep(long seed) {
+        assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
     @ParameterizedTest
@@ -136,11 +134,10 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runMixed, seed, 1).failures()).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say, and skipped while it does. */
     @ParameterizedTest
     @ValueSource(longs = {19496, 22936, 23181})
     void noLowPutIsRefusedForAHighItemThatHasJustLeft(long seed) {
-        assumeThat(Seeds.run(Simulation::runPolled, seed, 1).failures()).isEmpty();
+        assertThat(Seeds.run(Simulation::runPolled, seed, 1).failures()).isEmpty();
     }
 
     @Test

@@ -296,4 +296,28 @@ class TrueRefusalsTest {
     private static List<Value> items(int count) {
         return LongStream.range(0, count).mapToObj(Service::item).toList();
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sync", "fifo<2>"})
+    void aLowPutIsNotRefusedForAFarHighItemThatHasBeenTaken(String channel) {
+        Lockstep cluster = new Lockstep(
+                "(hi, a, b, c, out) { xrouter(a, lo, m) xrouter(m, b, c) %s(hi, h) prioritymerger(h, lo, out) }"
+                        .formatted(channel),
+                "a=0 lo=0 m=0 b=2 c=3 hi=4 h=4 out=1");
+        cluster.spread(0, 1, 80);
+        Service high = cluster.open("hi");
+        Service low = cluster.open("a");
+        Service reader = cluster.open("out");
+        reader.takeAll(1000);
+        for (int millis = 0; millis < 45; millis++) {
+            cluster.run(1500);
+            int taken = reader.completions();
+            high.put(item(1));
+            cluster.runUntil(500, () -> reader.completions() > taken);
+            cluster.run(millis);
+            low.poll(0);
+        }
+        cluster.run(1500);
+        assertThat(low.completions()).isEqualTo(45);
+    }
 }
