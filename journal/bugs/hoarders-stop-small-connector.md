@@ -12,4 +12,15 @@ each was charged more than that for its definition when it was deployed.
 Ending that needs cells on disk. Reserving 2 MiB for each cell would refuse connectors that run today. Leaving cells to `Spill` would let the copies take nearly the whole heap.
 A reserve for connectors that hold little only moves the bug: the script's last hoarders hold nothing either, and enough of them would use it up.
 
+**Tried, and undone: cells on disk** ([the patch](../attempts/cells-on-disk.patch)). When a connector was kept out, the leader moved the largest holder's cells to its scratch files. They then counted only against their own connector.
+`--bytes 1000000` passed. But the full pool was also all that bounded the cells' share of the disk. Snapshots hold every cell, and a scratch file is freed only with its last value.
+Ten connectors filled their variables with 1 MB each, and rewrote them at random, on one server with a disk of 1,000 MiB:
+
+| Build | Cells filled | Of 1,500 puts |
+|---|---|---|
+| Without the patch, one run | 69 | All completed. |
+| With it, two runs | 240 | The disk was full after 380 and 386, and the shard stopped. |
+
+With room, 210 MB of cells took about 950 MiB of scratch files on each of three servers. Cells would have to be chunks, which snapshots only list and the disk's limits count. That is a new format, and was not built.
+
 **Test.** `MemoryTest.cellsThatFillAShardLeaveEveryOtherHolderALittle`, and the script.
