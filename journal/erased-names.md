@@ -12,7 +12,8 @@ Finite memory must err one way. It now errs by refusing a new name, whose client
 | Refuse every unknown name once one tombstone has gone | 0 | Every plain HTTP client would then need a `resume`. |
 | Sorted short hashes | 4 to 8 | They degrade best, but only with a second encoding for each width. |
 | Bloom filters that double | 5 to 10 | One filter outgrows a record, and the last takes all the excess when memory ends. |
-| A trie of 4 KiB Bloom filters | 5 to 10 | Chosen. It grows by a page, and all pages share any excess. |
+| A trie of 4 KiB Bloom filters | 5 to 10 | Chosen for 0.4.0. It grows by a page, and all pages share any excess. |
+| That trie, with pages that list their keys until memory ends | 8 to 16 | [Chosen since](bugs/new-name-gets-412.md). |
 
 By calculation, a page with its 800 keys claims another with a chance of 1.4e-8. At twice that load it is 5.6e-5, and at four times 0.023. A million names have paths of ten pages.
 

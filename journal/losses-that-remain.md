@@ -93,7 +93,7 @@ A second checker accepted the argument for a given-up site, and those for a clos
 | A sole seed founds again | Found only on a command that is given once. [The first deploy now ends its doubt](bugs/emptied-seed-founds-again.md). |
 | A late `resume` | Demand the generation for a used name. [Tried, and undone](twin-runs.md#what-was-weighed). |
 | A proxy's reset | Await the client for one lease. [Built for libraries, with one second](bugs/proxy-reset-loses-item.md). |
-| A false 412 | Keep erased names on disk. [Not built](twin-runs.md#what-was-weighed). |
+| A false 412 | Keep erased names on disk. [Not built](twin-runs.md#what-was-weighed), but they are now [exact while memory lasts](bugs/new-name-gets-412.md). |
 | A bad item's good neighbour, after a failover | Save the expression's last success. |
 
 It also found that [growing patience](growing-patience.md) weakens the bound on waiting, and still does not end all starvation. Both are in the README.

@@ -10,7 +10,7 @@ Each of these known issues has two runs in which the servers get the same input,
 | A proxy's reset | The proxy ended the connection, and the request must stay. | The client died with bytes unread, which resets it too. | |
 | A late copy of a waiting request | It is a copy, and the timeout runs on. | It is a repeat, whose timeout runs from its arrival. | |
 | An idle session of 0.2.0 | It reconnects to a name that was taken over, and must be turned away. | A session of 0.3.0 opens to share that name, and must be let in. | `TwinRunsTest` |
-| [A false 412](erased-names.md) | The name was erased, and this is a late copy. | It is new, and other erased names left the same bits. Finite memory has such pairs. | `FormerNamesTest` |
+| [A false 412](bugs/new-name-gets-412.md), once memory has run out | The name was erased, and this is a late copy. | It is new, and other erased names left the same bits. Finite memory has such pairs. | `FormerNamesTest` |
 
 ## What was weighed
 

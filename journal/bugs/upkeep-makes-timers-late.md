@@ -35,10 +35,21 @@ As leader, it shortens each delay, lease and wait of a `join` by what was lost a
 | Add half a round trip | Delays need not be the same both ways, so that can be early too. |
 | Send only the present time | A lease could run out in the pause, in which no result can get in. |
 
+## Retries, and handovers before a change or restart
+
+An independent model tester made 14 handovers between sites 40 ms apart (`handovers_still_delay_timers`). A job's retry was 1.4 to 1.5 s late, and so was a `delay` after a purge.
+
+| Cause | Fix |
+|---|---|
+| A retry's row lacked when its pause began. | The pause is a fourth mark, which 0.4.0 skips. |
+| Only a copy's memory knew what the clock had lost. | A new leader logs that, from level 2 on (`Effect.Arrears`). It goes with the table into snapshots, changes and moves. The next leader takes the most that it can show: what was saved at one of its readings, plus the loss since. |
+| A change made a new buffer with no readings, so a handover after each change would still lose a commit. | On the same shard, each copy gives its readings to the heir, and the leader its arrears. |
+| After 32 handovers, losses were merged, and then passed for an outage. This was seen in the code. | An outage is told apart when it is heard. |
+
+**Failed attempt.** Readings were first handed to a part whose stage was incomplete. A part enters that stage only after its first pieces, so none got them.
+
 ## What remains
 
 A server knows only that a time had been reached when the news came. So a timer is late by one message's way for each change of shard, and by one commit after any number of handovers.
-A copy that has restarted, or whose part has been changed, cannot make up for earlier handovers. The pause before a job's retry is not made up for, since its row lacks when it began.
+Each restarted copy that comes to lead adds one more, and before `upgrade --finish` it cannot make up for earlier handovers. A handover that loses over 250 ms passes for an outage.
 `UpkeepTest.whichIsNeverTooMuch` is expected to fail.
-
-An independent model tester measured what remains, with 14 handovers between sites 40 ms apart (`handovers_still_delay_timers`). A retry was 1.4 to 1.5 s late, and so was a `delay` after a purge. Without the purge it was 31 ms.

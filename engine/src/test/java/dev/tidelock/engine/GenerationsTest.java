@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +131,28 @@ class GenerationsTest {
         assertThat(open(new Opening(true, NEW)).nextSeq).isEqualTo(1);
         assertThat(singlePut(FIRST_GENERATION, 1)).isEqualTo("SUPERSEDED");
         assertThat(singlePut(NEW, 1)).isEqualTo("completed");
+    }
+
+    @Test
+    void anotherPortsTombstonesMakeNoNewNamePassForErased() throws IOException {
+        Client ignored = open(new Opening(false, ANY_GENERATION));
+        for (int reader = 0; reader < StoredGenerations.TOMBSTONES; reader++) {
+            engine.open("c", "out", "reader " + reader, new Opening(false, ANY_GENERATION), ignored)
+                    .forget();
+        }
+        run();
+        engine.admin().limitMemory(1_500_000, 0);
+        for (int batch = 0; batch < 50; batch++) {
+            eraseOthers(100);
+        }
+        restart();
+
+        List<Client> fresh = IntStream.range(0, 200)
+                .mapToObj(name ->
+                        new Client("new " + name, new Opening(Kind.CALL, false, FIRST_GENERATION, ANY_GENERATION, 0)))
+                .toList();
+        run();
+        assertThat(fresh).extracting(client -> client.state).containsOnly("open");
     }
 
     @Test

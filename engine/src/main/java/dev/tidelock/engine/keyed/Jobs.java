@@ -65,7 +65,7 @@ final class Jobs implements Kind {
 
     /** Rows store the codes. */
     private enum State {
-        /** For its key, for a worker, or until its time. */
+        /** For its key, for a worker, or until its time. A fourth mark is then the pause that ends at that time, which 0.4.0 leaves out. */
         WAITING,
         /** It is in the outlet for {@code work}, which has its jobs oldest first. Its row's time is the lease that its ticket tells, in milliseconds. */
         OFFERED,
@@ -91,6 +91,9 @@ final class Jobs implements Kind {
 
         /** While it is offered or leased. Its worker renews by this, so a change does not shorten it. */
         long toldLeaseMillis;
+
+        /** While it is postponed. */
+        long pauseNanos;
 
         /** Of its latest attempt, as far as they are known. */
         List<Taker> takers = List.of();
@@ -135,7 +138,7 @@ final class Jobs implements Kind {
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
     private final PriorityQueue<Job> ready = new PriorityQueue<>(Comparator.comparingLong(job -> job.id));
-    private final PriorityQueue<Job> postponed = new PriorityQueue<>(Comparator.comparingLong(job -> job.time));
+    private final PriorityQueue<Job> postponed = new PriorityQueue<>(Comparator.comparingLong(this::retryNanos));
     private final Deque<Job> offered = new ArrayDeque<>();
 
     /** In the order in which their leases end. */
@@ -211,6 +214,13 @@ final class Jobs implements Kind {
     }
 
     @Override
+    public void reorderWaits() {
+        List<Job> all = List.copyOf(postponed);
+        postponed.clear();
+        postponed.addAll(all);
+    }
+
+    @Override
     public void absorb() {
         window = !offered.isEmpty() && work.items.size() == 0 ? Math.min(MOST_OFFERED, 2 * window) : window;
         while (offered.size() > work.items.size()) {
@@ -264,8 +274,11 @@ final class Jobs implements Kind {
             }
         }
         holders.askSuspectsAgain();
-        while (!postponed.isEmpty() && postponed.element().time <= table.nowNanos()) {
-            ready.add(postponed.remove());
+        while (!postponed.isEmpty() && retryNanos(postponed.element()) <= table.nowNanos()) {
+            Job due = postponed.remove();
+            due.time = retryNanos(due);
+            due.pauseNanos = 0;
+            ready.add(due);
         }
         if (mustWithdraw() && work.undecided() == 0) {
             withdrawOffers();
@@ -274,7 +287,7 @@ final class Jobs implements Kind {
         releaseInlet();
         boolean watchesLeases = mayEndLeases() && !expiryAwaitsRounds;
         long dueNanos = Math.min(
-                watchesLeases ? leaseEndNanos() : NEVER, postponed.isEmpty() ? NEVER : postponed.element().time);
+                watchesLeases ? leaseEndNanos() : NEVER, postponed.isEmpty() ? NEVER : retryNanos(postponed.element()));
         boolean looksAgain = releaseIsPaused || !deferred.isEmpty() || (!watchesLeases && awaitsSealing());
         return done ? Math.min(dueNanos, looksAgain ? table.nowNanos() + SEALING_NANOS : NEVER) : AT_ONCE;
     }
@@ -362,7 +375,9 @@ final class Jobs implements Kind {
         } else if (row.itemCount() == 0) {
             listing.add(inlet, row.id, Jobs::showWaiting);
         } else {
-            String word = state == State.LEASED ? "leased" : timeOf(row) > table.nowNanos() ? "postponed" : "waiting";
+            String word = state == State.LEASED
+                    ? "leased"
+                    : retryNanos(requireNonNull(unfinished.get(row.id))) > table.nowNanos() ? "postponed" : "waiting";
             listing.add(row, items -> show(word, row.mark(1), items));
         }
     }
@@ -394,7 +409,9 @@ final class Jobs implements Kind {
         job.attempts = row.mark(1);
         job.serial = row.mark(2);
         job.time = timeOf(row);
-        job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : row.marks().length > 3 ? row.mark(3) : 0;
+        long fourth = row.marks().length > 3 ? row.mark(3) : 0;
+        job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : job.state == State.LEASED ? fourth : 0;
+        job.pauseNanos = job.state == State.WAITING ? fourth : 0;
         offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
@@ -690,6 +707,10 @@ final class Jobs implements Kind {
         leased.add(job);
     }
 
+    private long retryNanos(Job job) {
+        return table.dueNanos(job.time - job.pauseNanos, job.time);
+    }
+
     private long leaseEndNanos() {
         return leased.isEmpty() ? NEVER : table.deadlineNanos(leased.getFirst().time, leaseEndNanos(leased.getFirst()));
     }
@@ -706,6 +727,7 @@ final class Jobs implements Kind {
         if (job.attempts < definition.tries()) {
             leased.remove(job);
             job.time = table.nowNanos() + pauseNanos;
+            job.pauseNanos = pauseNanos;
             save(job, State.WAITING, keptItems, List.of(error));
             (pauseNanos == 0 ? ready : postponed).add(job);
             return true;
@@ -809,8 +831,9 @@ final class Jobs implements Kind {
     private void save(Job job, State state, int keptItems, List<Value> items) {
         job.state = state;
         long code = State.BY_CODE.indexOf(state);
-        long[] marks = state == State.LEASED
-                ? new long[] {code, job.attempts, job.serial, job.toldLeaseMillis}
+        long fourth = state == State.LEASED ? job.toldLeaseMillis : job.pauseNanos;
+        long[] marks = fourth > 0
+                ? new long[] {code, job.attempts, job.serial, fourth}
                 : new long[] {code, job.attempts, job.serial};
         long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
         table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.keyed;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
@@ -22,6 +23,7 @@ import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -130,17 +132,25 @@ public final class KeyedBuffer extends Region {
     public void succeed(KeyedBuffer other) {
         if (other.bequest != null && other.bequest.tally.equals(store.tally())) {
             table.countFrom(other.bequest.loggedAtNanos);
+            makeUpFor(other.table.arrearsNanos());
         }
     }
 
     /** Before the first run: counts the time since this copy heard the clock, apart from an outage that was longer than a tick. */
     public void noteVacancy(long sinceNanos) {
-        List<ClockReadings.Reading> heard = store.heard.all();
-        if (part.isRunning() && !heard.isEmpty()) {
+        OptionalLong heardNanos = store.heard.lastHeardNanos();
+        if (part.isRunning() && heardNanos.isPresent()) {
             long vacantNanos = context.nowNanos - sinceNanos;
-            long outageNanos = vacantNanos > TICK_NANOS ? vacantNanos : 0;
-            table.countFrom(Math.min(heard.getLast().heardNanos() + outageNanos, context.nowNanos));
-            table.makeUpFor(heard, TICK_NANOS);
+            long outageNanos = vacantNanos > ClockReadings.OUTAGE_NANOS ? vacantNanos : 0;
+            table.countFrom(Math.min(heardNanos.getAsLong() + outageNanos, context.nowNanos));
+            makeUpFor(store.heard.arrears());
+        }
+    }
+
+    private void makeUpFor(ImmutableSortedMap<Long, Long> arrearsNanos) {
+        if (store.held() > 0) {
+            table.makeUpFor(arrearsNanos);
+            kind.reorderWaits();
         }
     }
 

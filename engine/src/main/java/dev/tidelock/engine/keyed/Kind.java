@@ -32,6 +32,9 @@ interface Kind {
         };
     }
 
+    /** {@link Table#dueNanos} has changed. It must write nothing here. */
+    default void reorderWaits() {}
+
     /** A step has used that end. It must write nothing here. */
     default void used(int end, long stepId) {}
 

@@ -1,7 +1,7 @@
 package dev.tidelock.engine.keyed;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.tidelock.engine.part.LivePart;
-import dev.tidelock.engine.store.ClockReadings;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.engine.store.HeapPlace;
 import dev.tidelock.engine.store.KeyedStore;
@@ -9,14 +9,15 @@ import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /** All that a {@link Kind} can read and change: its buffer's queues, rows and clock. */
 final class Table {
     /** The multiplier of Fibonacci hashing. */
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    /** From this level of formats on, arrears are saved. */
+    private static final int ARREARS_LEVEL = 2;
 
     final KeyedStore store;
     final LivePart part;
@@ -44,9 +45,10 @@ final class Table {
     private long stoppedNanos;
     private OptionalLong resumedNanos = OptionalLong.empty();
 
-    /** By a time, how far this copy has seen the clock fall behind since. The clock cannot catch up, or younger waits would end early. */
-    private final NavigableMap<Long, Long> arrearsNanos = new TreeMap<>();
+    /** See {@link Effect.Arrears}. */
+    private ImmutableSortedMap<Long, Long> arrearsNanos;
 
+    private boolean arrearsAreUnsaved;
     private boolean changed;
     private int unindexedRows;
 
@@ -58,6 +60,7 @@ final class Table {
         this.face = store.face().index();
         this.cursor = store.tally().cursor();
         this.stoppedNanos = store.tally().timeNanos();
+        this.arrearsNanos = store.arrearsNanos();
         this.pager = new RowPager(this, wake);
         weigh();
     }
@@ -66,7 +69,7 @@ final class Table {
     void startClock() {
         if (clockOffsetNanos.isEmpty()) {
             long loggedNanos = store.tally().timeNanos();
-            ClockReadings.Reading received = store.received();
+            KeyedStore.Received received = store.received();
             long atLatestNanos = received == null || received.timeNanos() < loggedNanos
                     ? part.context.nowNanos
                     : received.heardNanos() - (received.timeNanos() - loggedNanos);
@@ -75,20 +78,25 @@ final class Table {
         if (resumedNanos.isEmpty() && part.isRunning()) {
             resumedNanos = OptionalLong.of(nowNanos());
         }
+        if (arrearsAreUnsaved && part.isRunning() && part.context.host.level() >= ARREARS_LEVEL) {
+            arrearsAreUnsaved = false;
+            part.write(new Effect.Arrears(face, arrearsNanos));
+            saveClock();
+        }
     }
 
     void countFrom(long engineNanos) {
         reachedNanos = OptionalLong.of(engineNanos);
     }
 
-    /** Shortens each wait by what the clock has lost in its course. A longer loss than that was an outage, and stays lost. */
-    void makeUpFor(List<ClockReadings.Reading> heard, long longestNanos) {
-        long sumNanos = 0;
-        for (int index = heard.size() - 2; index >= 0; index--) {
-            long lossNanos = heard.get(index).lossNanos(heard.get(index + 1));
-            sumNanos += lossNanos > longestNanos ? 0 : lossNanos;
-            arrearsNanos.put(heard.get(index).timeNanos(), sumNanos);
-        }
+    ImmutableSortedMap<Long, Long> arrearsNanos() {
+        return arrearsNanos;
+    }
+
+    /** Shortens each wait by what the clock has lost in its course. */
+    void makeUpFor(ImmutableSortedMap<Long, Long> lostNanos) {
+        arrearsAreUnsaved = !lostNanos.equals(store.arrearsNanos());
+        arrearsNanos = lostNanos;
     }
 
     /** When a wait between those times has truly lasted that long. */

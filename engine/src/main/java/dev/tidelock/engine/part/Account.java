@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What one part holds of its shard's {@link Budget}. For the rule of fairness, it is the owner of all the part's holders. */
 public final class Account {
     static final int TOMBSTONE_BYTES = 104;
+    static final int NAME_PAGE_BYTES = 4200;
 
     private record Reservation(long bytes, Runnable granted) {}
 
@@ -41,6 +42,7 @@ public final class Account {
     private final Map<Kind, Use> uses = new EnumMap<>(Kind.class);
     private final Use requests;
     private long tombstones;
+    private long namePages;
     private long reserveBytes;
     private boolean open = true;
 
@@ -98,9 +100,18 @@ public final class Account {
         }
     }
 
+    public void countNamePages(long more) {
+        if (open) {
+            namePages += more;
+            budget.namePages += more;
+            of(Kind.ENDED).add(more * NAME_PAGE_BYTES);
+        }
+    }
+
     /** The part has dropped its items, and takes no more. */
     public void close() {
         countTombstones(-tombstones);
+        countNamePages(-namePages);
         countInReserve(-reserveBytes);
         uses.values().forEach(Use::close);
         open = false;

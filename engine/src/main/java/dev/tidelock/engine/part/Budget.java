@@ -70,7 +70,7 @@ public final class Budget {
         /** The values of undecided rounds. */
         ROUNDS(1),
 
-        /** Tombstones, and what parts that have ended cannot keep on disk. No client can free these. */
+        /** Tombstones, former names, and what parts that have ended cannot keep on disk. No client can free these. */
         ENDED(0);
 
         private final int assuredShares;
@@ -94,6 +94,7 @@ public final class Budget {
     final Pool awaitedPuts = new Pool(() -> Math.max(this.limitBytes / 16, 5L * Limits.VALUE_BYTES / 2));
 
     long tombstones;
+    long namePages;
 
     private final Map<Kind, Pool> pools = new EnumMap<>(Kind.class);
     private final Chore closeAccounts;
@@ -161,6 +162,11 @@ public final class Budget {
     /** Nothing that a client can do removes a tombstone, so they must not crowd out the rest. */
     public boolean hasRoomForTombstone() {
         return tombstones * Account.TOMBSTONE_BYTES < limitBytes / 16;
+    }
+
+    /** Former names have a share of their own. A port can do without more tombstones, but without more pages it errs. */
+    public boolean hasRoomForNamePage() {
+        return namePages * Account.NAME_PAGE_BYTES < limitBytes / 16;
     }
 
     /** These count as tombstones, and leave half of the room to the real ones. */

@@ -5,7 +5,6 @@ import static dev.tidelock.engine.Opening.FIRST_GENERATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.engine.part.LivePart;
@@ -31,6 +30,9 @@ final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
     private static final int ASSURED_TOMBSTONES = 64;
 
+    /** From this level of formats on, former names are kept exactly. */
+    private static final int EXACT_LEVEL = 2;
+
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
@@ -42,6 +44,7 @@ final class Generations {
         this.stored = port.store.generations();
         this.erasedWorkers = new ErasedWorkers(port);
         port.region.part.account.countTombstones(stored.weight());
+        port.region.part.account.countNamePages(stored.former().pages());
     }
 
     /** Whether the session may open, given the generation {@linkplain #atOpening of} its name. If not, it has been ended. */
@@ -197,18 +200,27 @@ final class Generations {
         LivePart part = port.region.part;
         int end = port.store.index();
         long before = stored.weight();
-        if (part.budget.hasRoomForTombstone()) {
-            stored.former()
-                    .pageWantedFor(key)
-                    .ifPresent(number -> part.write(new Effect.NamesPage(end, number, 0, ByteString.EMPTY)));
-        } else {
-            // Two go for the one that comes, which makes room for pages.
+        if (!part.budget.hasRoomForTombstone()) {
+            // Two go for the one that comes, which makes room for other ports.
             for (int dropped = 0; dropped < 2 && stored.tombstones() >= ASSURED_TOMBSTONES; dropped++) {
-                part.write(new Effect.Tombstone(end, 0, StoredGenerations.PUSH_OUT));
+                add(new Effect.Tombstone(end, 0, StoredGenerations.PUSH_OUT));
             }
         }
-        part.write(new Effect.Tombstone(end, key, generation));
+        add(new Effect.Tombstone(end, key, generation));
         part.account.countTombstones(stored.weight() - before);
+    }
+
+    private void add(Effect.Tombstone tombstone) {
+        LivePart part = port.region.part;
+        int pages = stored.former().pages();
+        if (pages == 0 || part.budget.hasRoomForNamePage()) {
+            stored.nameDroppedBy(tombstone)
+                    .flatMap(key ->
+                            stored.former().pageWantedFor(tombstone.end(), key, context.host.level() >= EXACT_LEVEL))
+                    .ifPresent(part::write);
+        }
+        part.write(tombstone);
+        part.account.countNamePages(stored.former().pages() - pages);
     }
 
     /** An even number. */

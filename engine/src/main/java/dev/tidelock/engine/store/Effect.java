@@ -1,5 +1,6 @@
 package dev.tidelock.engine.store;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
@@ -127,8 +128,8 @@ public sealed interface Effect {
         }
     }
 
-    /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. */
-    record NamesPage(int end, long number, long keys, ByteString bits) implements Effect {}
+    /** Sets a page of a port's {@link FormerNames}. Bytes that {@code bits} lacks are 0. An exact one needs level 2. */
+    record NamesPage(int end, long number, long keys, boolean exact, ByteString bits) implements Effect {}
 
     record Done(int end, int lane, long seq) implements Effect {}
 
@@ -306,6 +307,12 @@ public sealed interface Effect {
      * @param cursor has the meaning that the buffer's kind gives it
      */
     record Tally(int end, long timeNanos, long surplus, long cursor) implements OnTable {}
+
+    /**
+     * Says how far a table's clock has fallen behind since each of some times on it. The clock cannot catch up, or younger waits would
+     * end early. This holds only from its leader's first {@link Tally} on, which follows in the same record. It needs level 2.
+     */
+    record Arrears(int end, ImmutableSortedMap<Long, Long> nanos) implements OnTable {}
 
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}

@@ -79,6 +79,8 @@ public final class Format {
 
     // From level 2 on.
     static final int AWAIT_WITH_TOKEN = 63;
+    static final int ARREARS = 87;
+    static final int EXACT_NAMES_PAGE = 88;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

@@ -4,28 +4,32 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * The keys of all names whose tombstones {@link StoredGenerations} has dropped. It never misses one, and very rarely claims
- * another.
+ * The keys of all names whose tombstones {@link StoredGenerations} has dropped. It never misses one, and claims no other while
+ * its pages are exact.
  *
- * <p>It is a binary trie of Bloom filters, called pages. The root is page 1, the children of page n are 2n and 2n + 1, and a
- * key's bits choose its path. A key goes into the emptiest page on its path. So the set grows a page at a time, and if the
- * leader has no memory for more, all pages share the excess. The hashing is part of the stored format.
+ * <p>It is a binary trie of pages. The root is page 1, the children of page n are 2n and 2n + 1, and a key's bits choose its path.
+ * So the set grows a page at a time. An exact page lists its keys. If the leader has no memory for more pages, a key goes into the
+ * emptiest on its path, which becomes a Bloom filter. Level 1 has only such filters. Their hashing is part of the stored format.
  */
 public final class FormerNames {
     private static final int PAGE_BYTES = 4096;
 
-    /** A page with this many claims about one other key in 70 million. */
-    private static final int PAGE_KEYS = 800;
+    private static final int EXACT_KEYS = PAGE_BYTES / Long.BYTES;
+
+    /** A filter with this many claims about one other key in 70 million. */
+    private static final int FILTER_KEYS = 800;
 
     private static final int BITS_SET = 16;
     private static final long ROOT = 1;
@@ -33,43 +37,45 @@ public final class FormerNames {
     private final Map<Long, Page> pages = new LinkedHashMap<>(0);
 
     public boolean mayContain(long key) {
-        if (pages.isEmpty()) {
-            return false;
-        }
-        int[] bits = bitsOf(key);
-        return path(key).stream().anyMatch(page -> page.hasAll(bits));
+        return !pages.isEmpty() && path(key).stream().anyMatch(page -> page.mayContain(key));
     }
 
-    /** The page to add, if all on the key's path are full. */
-    public OptionalLong pageWantedFor(long key) {
+    /** The page to add, if none of that kind on the key's path has room. The first filter needs no effect. */
+    public Optional<Effect.NamesPage> pageWantedFor(int end, long key, boolean exact) {
         List<Page> path = path(key);
-        return !path.isEmpty() && path.stream().allMatch(page -> page.keys >= PAGE_KEYS)
-                ? OptionalLong.of(number(key, path.size()))
-                : OptionalLong.empty();
+        boolean wanted = exact
+                ? path.stream().noneMatch(Page::listsMore)
+                : !path.isEmpty() && path.stream().allMatch(page -> page.keys >= FILTER_KEYS);
+        long number = path.isEmpty() ? ROOT : number(key, path.size());
+        return wanted ? Optional.of(new Effect.NamesPage(end, number, 0, exact, ByteString.EMPTY)) : Optional.empty();
     }
 
-    int pages() {
+    public int pages() {
         return pages.size();
     }
 
     void add(long key) {
         if (!mayContain(key)) {
             pages.computeIfAbsent(ROOT, _ -> new Page());
-            Collections.min(path(key), Comparator.comparingLong(page -> page.keys))
-                    .add(bitsOf(key));
+            Collections.min(
+                            path(key),
+                            Comparator.comparing((Page page) -> !page.listsMore())
+                                    .thenComparingLong(page -> page.keys))
+                    .add(key);
         }
     }
 
     void set(Effect.NamesPage stored) {
         Page page = new Page();
         page.keys = stored.keys();
+        page.exact = stored.exact();
         stored.bits().copyTo(page.bytes, 0);
         pages.put(stored.number(), page);
     }
 
     void describe(int end, Consumer<Effect> out) {
         pages.forEach((number, page) ->
-                out.accept(new Effect.NamesPage(end, number, page.keys, ByteString.copyFrom(page.bytes))));
+                out.accept(new Effect.NamesPage(end, number, page.keys, page.exact, ByteString.copyFrom(page.bytes))));
     }
 
     private List<Page> path(long key) {
@@ -95,14 +101,40 @@ public final class FormerNames {
     private static final class Page {
         final byte[] bytes = new byte[PAGE_BYTES];
         long keys;
+        boolean exact;
 
-        boolean hasAll(int[] bits) {
-            return IntStream.of(bits).allMatch(bit -> (bytes[bit / Byte.SIZE] & mask(bit)) != 0);
+        boolean listsMore() {
+            return exact && keys < EXACT_KEYS;
         }
 
-        void add(int[] bits) {
+        boolean mayContain(long key) {
+            return exact
+                    ? listed().anyMatch(own -> own == key)
+                    : IntStream.of(bitsOf(key)).allMatch(bit -> (bytes[bit / Byte.SIZE] & mask(bit)) != 0);
+        }
+
+        void add(long key) {
+            if (exact && !listsMore()) {
+                long[] all = listed().toArray();
+                exact = false;
+                Arrays.fill(bytes, (byte) 0);
+                LongStream.of(all).forEach(this::setBits);
+            }
+            if (exact) {
+                ByteBuffer.wrap(bytes).putLong((int) keys * Long.BYTES, key);
+            } else {
+                setBits(key);
+            }
             keys++;
-            for (int bit : bits) {
+        }
+
+        private LongStream listed() {
+            return IntStream.range(0, (int) keys)
+                    .mapToLong(ByteBuffer.wrap(bytes).asLongBuffer()::get);
+        }
+
+        private void setBits(long key) {
+            for (int bit : bitsOf(key)) {
                 bytes[bit / Byte.SIZE] |= mask(bit);
             }
         }

@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.ConnectorLimits;
@@ -41,6 +42,9 @@ public final class KeyedStore {
     /** More than any buffer has queues. */
     private static final int QUEUES_LIMIT = 2 * ConnectorLimits.JOIN_INPUTS;
 
+    /** The buffer's clock had reached {@code timeNanos} by {@code heardNanos} on this server's. */
+    public record Received(long timeNanos, long heardNanos) {}
+
     public final Buffer buffer;
     public final Primitive.Keyed definition;
 
@@ -53,12 +57,13 @@ public final class KeyedStore {
     public final ClockReadings heard = new ClockReadings();
 
     /** The latest time that another shard has told this leader while it sent the buffer. It is not saved. */
-    private ClockReadings.@Nullable Reading received;
+    private @Nullable Received received;
 
     private final int inputs;
     private final Deque<Integer> arrivals = new ArrayDeque<>(0);
     private TableRows rows = new TableRows();
     private Effect.Tally tally;
+    private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
     private long rowHeapBytes;
     private long bareRowBytes;
     private long heapItemBytes;
@@ -93,11 +98,23 @@ public final class KeyedStore {
         return tally;
     }
 
-    public ClockReadings.@Nullable Reading received() {
+    /** See {@link Effect.Arrears}. */
+    public ImmutableSortedMap<Long, Long> arrearsNanos() {
+        return arrearsNanos;
+    }
+
+    /** Whether it has just got its table from the other, which is in another deployment of its connector. */
+    boolean isHeirOf(KeyedStore other) {
+        return tally.timeNanos() == other.tally.timeNanos()
+                && tally.cursor() == other.tally.cursor()
+                && buffer.name().equals(other.buffer.name());
+    }
+
+    public @Nullable Received received() {
         return received;
     }
 
-    void noteReceived(ClockReadings.Reading reading) {
+    void noteReceived(Received reading) {
         if (received == null || reading.timeNanos() > received.timeNanos()) {
             received = reading;
         }
@@ -201,6 +218,9 @@ public final class KeyedStore {
     }
 
     void describeTable(int face, Consumer<Effect> out) {
+        if (!arrearsNanos.isEmpty()) {
+            out.accept(new Effect.Arrears(face, arrearsNanos));
+        }
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
         if (out instanceof StoreCopy copy) {
             KeyedStore target = requireNonNull(copy.target().end(face).keyed);
@@ -215,6 +235,7 @@ public final class KeyedStore {
     void apply(Effect.OnTable effect) {
         switch (effect) {
             case Effect.Tally next -> tally = next;
+            case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
             case Effect.PageOut page ->
                 put(rows.get(page.id()).pagedOutTo(outer.getLast().items()));
@@ -227,6 +248,7 @@ public final class KeyedStore {
             }
             case Effect.DropRows all -> {
                 arrivals.clear();
+                arrearsNanos = ImmutableSortedMap.of();
                 rows = new TableRows();
                 rowHeapBytes = 0;
                 bareRowBytes = 0;

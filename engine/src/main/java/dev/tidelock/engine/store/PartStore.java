@@ -120,8 +120,7 @@ public final class PartStore {
 
     /** Another shard has sent the tally, which was here by that time. */
     public void noteReceived(Effect.Tally tally, long nowNanos) {
-        requireNonNull(ends.get(tally.end()).keyed)
-                .noteReceived(new ClockReadings.Reading(tally.timeNanos(), nowNanos));
+        requireNonNull(ends.get(tally.end()).keyed).noteReceived(new KeyedStore.Received(tally.timeNanos(), nowNanos));
     }
 
     /** See {@link Effect.Time}. It is 0 if none was saved. */

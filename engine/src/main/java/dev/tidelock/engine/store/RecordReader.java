@@ -2,6 +2,7 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -141,6 +143,8 @@ public final class RecordReader {
             case Format.DROP_ROWS -> new Effect.DropRows(end());
             case Format.ARRIVAL -> new Effect.Arrival(end(), small());
             case Format.DROP_ARRIVALS -> new Effect.DropArrivals(end(), small());
+            case Format.ARREARS ->
+                new Effect.Arrears(end(), ImmutableSortedMap.copyOf(list(() -> Map.entry(number(), number()))));
             case Format.TALLY -> new Effect.Tally(end(), number(), number(), number());
             case Format.DELIVERED -> new Effect.Delivered(end(), number());
             case Format.CREDIT -> new Effect.Credit(end(), number(), number(), number());
@@ -165,7 +169,8 @@ public final class RecordReader {
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.EPHEMERAL -> new Effect.Ephemeral(end(), small());
             case Format.EXPIRY -> expiryOrNote(end(), number(), number());
-            case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), in.readBytes());
+            case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), false, in.readBytes());
+            case Format.EXACT_NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), true, in.readBytes());
             case Format.RESTART -> new Effect.Restart(end(), number());
             case Format.RESERVE_STEPS -> new Effect.ReserveSteps(number());
             case Format.SKIP_TERMS -> new Effect.SkipTerms(number());

@@ -187,6 +187,12 @@ public final class RecordWriter {
             case Effect.DropArrivals drop -> numbers(Format.DROP_ARRIVALS, drop.end(), drop.kept());
             case Effect.Tally tally ->
                 numbers(Format.TALLY, tally.end(), tally.timeNanos(), tally.surplus(), tally.cursor());
+            case Effect.Arrears arrears -> {
+                numbers(Format.ARREARS, arrears.end(), arrears.nanos().size());
+                for (var step : arrears.nanos().entrySet()) {
+                    numbers(step.getKey(), step.getValue());
+                }
+            }
             case Effect.Delivered delivered -> numbers(Format.DELIVERED, delivered.end(), delivered.index());
             case Effect.Credit credit ->
                 numbers(Format.CREDIT, credit.end(), credit.limit(), credit.unsentFrom(), credit.offset());
@@ -244,7 +250,11 @@ public final class RecordWriter {
             case Effect.Note note ->
                 numbers(Format.EXPIRY, note.end(), Effect.Note.key(note.lane(), note.kind()), ~note.value());
             case Effect.NamesPage page -> {
-                numbers(Format.NAMES_PAGE, page.end(), page.number(), page.keys());
+                numbers(
+                        page.exact() ? Format.EXACT_NAMES_PAGE : Format.NAMES_PAGE,
+                        page.end(),
+                        page.number(),
+                        page.keys());
                 bytes.writeBytes(page.bits());
             }
             case Effect.Restart restart -> numbers(Format.RESTART, restart.end(), restart.index());

@@ -111,10 +111,21 @@ public final class Store {
         apply(effect);
     }
 
-    /** For a tally that has just been applied. */
+    /** For a tally that has just been applied. What this copy has heard of a clock goes with it through a change. */
     public void noteHeard(Effect.Tally tally, OptionalLong nanos) {
-        ClockReadings heard = requireNonNull(end(tally.end()).keyed).heard;
-        nanos.ifPresentOrElse(at -> heard.add(new ClockReadings.Reading(tally.timeNanos(), at)), heard::clear);
+        PartStore part = requireNonNull(selected);
+        KeyedStore buffer = requireNonNull(end(tally.end()).keyed);
+        if (nanos.isPresent() && !buffer.heard.hasAnyBefore(tally.timeNanos())) {
+            parts().stream()
+                    .filter(other -> !other.equals(part)
+                            && other.part().connector().equals(part.part().connector()))
+                    .flatMap(other -> other.keyed().stream())
+                    .filter(buffer::isHeirOf)
+                    .findFirst()
+                    .ifPresent(earlier -> buffer.heard.copyFrom(earlier.heard));
+        }
+        nanos.ifPresentOrElse(
+                at -> buffer.heard.add(tally.timeNanos(), at, buffer.arrearsNanos()), buffer.heard::clear);
     }
 
     /** A {@link #copy} that also knows when each tally was heard. */
@@ -123,7 +134,7 @@ public final class Store {
         parts.forEach((deployment, part) -> Streams.forEachPair(
                 part.keyed().stream(),
                 copy.part(deployment).keyed().stream(),
-                (own, copied) -> own.heard.all().forEach(copied.heard::add)));
+                (own, copied) -> copied.heard.copyFrom(own.heard)));
         return copy;
     }
 

@@ -4,6 +4,7 @@ import dev.tidelock.engine.Opening;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,6 @@ public final class StoredGenerations {
 
     /** A leader of release 0.4.0 drops none, so each copy must. */
     private static final int MOST_EXPIRIES = 1 << 16;
-
-    /** How many tombstones take the memory of one page of names. */
-    private static final int TOMBSTONES_PER_PAGE = 40;
 
     /** As the generation of a tombstone, it adds none, and pushes out the oldest. */
     public static final long PUSH_OUT = Opening.ANY_GENERATION;
@@ -75,11 +73,9 @@ public final class StoredGenerations {
         return former;
     }
 
-    /** The memory that its tombstones, expiries and former names take, counted in tombstones. */
+    /** The memory that its tombstones and expiries take, counted in tombstones. */
     public long weight() {
-        return tombstones.size()
-                + Math.max(0, expiries.size() - ASSURED_EXPIRIES)
-                + (long) former.pages() * TOMBSTONES_PER_PAGE;
+        return (long) tombstones.size() + Math.max(0, expiries.size() - ASSURED_EXPIRIES);
     }
 
     boolean remembersErasedNames() {
@@ -116,16 +112,26 @@ public final class StoredGenerations {
     }
 
     void add(Effect.Tombstone tombstone) {
+        nameDroppedBy(tombstone).ifPresent(former::add);
+        if (dropsOldest(tombstone)) {
+            tombstones.pollFirstEntry();
+        }
         if (tombstone.generation() != PUSH_OUT) {
             tombstones.putLast(tombstone.key(), tombstone);
         }
-        if (tombstone.generation() == PUSH_OUT || tombstones.size() > TOMBSTONES) {
-            var oldest = tombstones.pollFirstEntry();
-            // One with the first generation stands for a generation that was replaced, and not for a name.
-            if (oldest != null && oldest.getValue().generation() != Opening.FIRST_GENERATION) {
-                former.add(oldest.getKey());
-            }
-        }
+    }
+
+    /** The key that would join the former names. A tombstone with the first generation stands for a generation that was replaced, and not for a name. */
+    public Optional<Long> nameDroppedBy(Effect.Tombstone next) {
+        return tombstones.values().stream()
+                .findFirst()
+                .filter(oldest -> dropsOldest(next) && oldest.generation() != Opening.FIRST_GENERATION)
+                .map(Effect.Tombstone::key);
+    }
+
+    private boolean dropsOldest(Effect.Tombstone next) {
+        return next.generation() == PUSH_OUT
+                || (tombstones.size() >= TOMBSTONES && !tombstones.containsKey(next.key()));
     }
 
     void describe(int end, Consumer<Effect> out) {

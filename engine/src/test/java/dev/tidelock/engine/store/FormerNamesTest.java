@@ -3,7 +3,6 @@ package dev.tidelock.engine.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,15 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FormerNamesTest {
     private static final int KEYS = 50_000;
 
-    /** The keys need 63 pages. */
+    /** The keys need 63 filters, or 127 exact pages. */
     @ParameterizedTest
-    @CsvSource({"1000, 0", "31, 50", "1, 50000"})
-    void aCopyMissesNoKeyHoweverFewPagesItMayHave(int mostPages, int mostClaimedWrongly) {
+    @CsvSource({"1000, 0, false", "31, 50, false", "1, 50000, false", "1000, 0, true", "31, 50, true", "1, 50000, true"
+    })
+    void aCopyMissesNoKeyHoweverFewPagesItMayHave(int mostPages, int mostClaimedWrongly, boolean exact) {
         var names = new FormerNames();
         keys(1).forEach(key -> {
             if (names.pages() < mostPages) {
-                names.pageWantedFor(key)
-                        .ifPresent(number -> names.set(new Effect.NamesPage(0, number, 0, ByteString.EMPTY)));
+                names.pageWantedFor(0, key, exact).ifPresent(names::set);
             }
             names.add(key);
         });
@@ -33,6 +32,20 @@ class FormerNamesTest {
         assertThat(copy.pages()).isLessThanOrEqualTo(127);
         assertThat(keys(1).filter(copy::mayContain).count()).isEqualTo(KEYS);
         assertThat(keys(2).filter(copy::mayContain).count()).isLessThanOrEqualTo(mostClaimedWrongly);
+    }
+
+    @Test
+    void filtersOfLevelOneAreKeptAndGetNoFuller() {
+        var names = new FormerNames();
+        keys(1).limit(3200).forEach(names::add);
+        long claimed = keys(2).filter(names::mayContain).count();
+        keys(1).forEach(key -> {
+            names.pageWantedFor(0, key, true).ifPresent(names::set);
+            names.add(key);
+        });
+
+        assertThat(keys(1).filter(names::mayContain).count()).isEqualTo(KEYS);
+        assertThat(keys(2).filter(names::mayContain).count()).isEqualTo(claimed);
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */

@@ -114,7 +114,7 @@ final class Samples {
                 new Effect.Credit(PUSH, 9, 2, -1),
                 new Effect.Ephemeral(OUT, 0),
                 new Effect.Expiry(OUT, Long.MIN_VALUE, 3),
-                new Effect.NamesPage(OUT, 1, 2, ByteString.copyFrom(new byte[] {5, -1})),
+                new Effect.NamesPage(OUT, 1, 2, false, ByteString.copyFrom(new byte[] {5, -1})),
                 new Effect.PeerRecovery(PUSH, 12),
                 new Effect.Revision(5, 3, 70, 12),
                 new Effect.SaveAt(List.of("in", "out")),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Chunk;
@@ -122,6 +123,7 @@ class StoredFormatsTest {
                         Stream.of(
                                 new Effect.Await(
                                         1, 0, 2, 9, new Effect.Terms(5, 0, null, new Bearer(Long.MAX_VALUE, 7))),
+                                new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
                                 new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
                 .toList();

@@ -2,8 +2,11 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -37,8 +40,72 @@ class UpkeepTest {
     }
 
     @Test
-    void makingUpForThemEndsNoYoungerWaitEarly() {
-        Lockstep cluster = new Lockstep("(in, out) { delay<\"3s\", 99>(in, out) }", "");
+    void orAChangeFollowsEach() {
+        assertOnTime(
+                (cluster, _) -> {
+                    handOverWithSlowCommits(cluster);
+                    change(cluster, DELAY, "", 20);
+                },
+                20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"change", "change of shard", "move", "restart"})
+    void whatTheyLostIsStillMadeUpForAfter(String sequel) {
+        assertOnTime(
+                (cluster, turn) -> {
+                    if (turn < 9) {
+                        handOver(cluster, 10);
+                        return;
+                    }
+                    switch (sequel) {
+                        case "change" -> change(cluster, DELAY, "", 300);
+                        case "change of shard" -> change(cluster, DELAY, "in=1 out=1", 300);
+                        case "move" -> moveOnce(cluster, 0, 2);
+                        default -> {
+                            // The time since the last record is part of the outage.
+                            handOver(cluster, 0);
+                            cluster.run(20);
+                            assertThatCode(() -> cluster.restart(0)).doesNotThrowAnyException();
+                        }
+                    }
+                },
+                10);
+    }
+
+    /** By the table's clock, which falls behind, they end in the opposite order. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void handoversMakeNoRetryLateOrEarly(int level) {
+        Lockstep cluster = new Lockstep(
+                "(in, work, result, out, failed) { jobs<\"\", \"90s\", 3, 9>(in, work, result, out, failed) }", "");
+        cluster.open("in").putAll(List.of(item(1), item(2), item(3)));
+        Service work = cluster.open("work", "first");
+        work.takeAll(3);
+        cluster.runUntil(100, () -> work.taken.size() == 3);
+        List<Long> dueMillis = new ArrayList<>();
+        for (Value offer : work.taken) {
+            cluster.host(0).saveMillis = 0;
+            Service result = cluster.open("result", "worker " + dueMillis.size());
+            cluster.run(50);
+            dueMillis.add(12_000L + 60L * dueMillis.size());
+            result.put(Value.json("{\"ticket\":%s,\"error\":0,\"retryMs\":%d}"
+                    .formatted(Values.tree(offer).path("ticket"), dueMillis.getLast() - cluster.millis())));
+            for (int turn = 0; turn < 7; turn++) {
+                cluster.run(370);
+                handOverWithSlowCommits(cluster);
+                cluster.host(0).machine.level = level;
+            }
+        }
+        cluster.host(0).saveMillis = 0;
+        assertEachOnTime(cluster, "work", dueMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void makingUpForThemEndsNoYoungerWaitEarly(boolean changes) {
+        String delay = "(in, out) { delay<\"3s\", 99>(in, out) }";
+        Lockstep cluster = new Lockstep(delay, "");
         List<Long> dueMillis = new ArrayList<>();
         for (int turn = 0; turn < 7; turn++) {
             cluster.open("in", "writer " + turn).put(item(turn));
@@ -47,7 +114,14 @@ class UpkeepTest {
             handOverWithSlowCommits(cluster);
         }
         cluster.host(0).saveMillis = 0;
-        Service out = cluster.open("out");
+        if (changes) {
+            change(cluster, delay, "", 20);
+        }
+        assertEachOnTime(cluster, "out", dueMillis);
+    }
+
+    private static void assertEachOnTime(Lockstep cluster, String port, List<Long> dueMillis) {
+        Service out = cluster.open(port);
         out.takeAll(dueMillis.size());
         for (long millis : dueMillis) {
             cluster.run(millis - cluster.millis());
@@ -114,9 +188,13 @@ class UpkeepTest {
     }
 
     private static void handOverWithSlowCommits(Lockstep cluster) {
+        handOver(cluster, 20);
+    }
+
+    private static void handOver(Lockstep cluster, int saveMillis) {
         cluster.elect(0);
         cluster.host(0).engine.noteVacancy(cluster.host(0).nowNanos());
-        cluster.host(0).saveMillis = 20;
+        cluster.host(0).saveMillis = saveMillis;
     }
 
     private static void moveOnce(Lockstep cluster, int turn, int roundTripMillis) {
