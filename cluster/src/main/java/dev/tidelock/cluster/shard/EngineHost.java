@@ -92,7 +92,7 @@ public final class EngineHost implements Leadership {
     private final Runnable work = this::work;
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
-    private final Map<Consumer<Server>, String> successorListeners = new ConcurrentHashMap<>();
+    private final Map<SuccessorListener, String> successorListeners = new ConcurrentHashMap<>();
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
@@ -292,7 +292,7 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public Runnable onSuccessor(String connector, Consumer<Server> listener) {
+    public Runnable onSuccessor(String connector, SuccessorListener listener) {
         successorListeners.put(listener, connector);
         return () -> successorListeners.remove(listener);
     }
@@ -308,15 +308,20 @@ public final class EngineHost implements Leadership {
     }
 
     void announceSuccessor(Server successor) {
-        successorListeners.keySet().forEach(listener -> listener.accept(successor));
+        successorListeners.keySet().forEach(listener -> listener.announce(successor, true));
     }
 
     void announceSuccessor(String connector, Server successor) {
         successorListeners.forEach((listener, heeded) -> {
             if (heeded.equals(connector)) {
-                listener.accept(successor);
+                listener.announce(successor, true);
             }
         });
+    }
+
+    /** Has the clients try the way to a server. */
+    void inviteTo(Server server) {
+        successorListeners.keySet().forEach(listener -> listener.announce(server, false));
     }
 
     private void wake() {

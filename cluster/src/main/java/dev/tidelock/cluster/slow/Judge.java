@@ -38,7 +38,7 @@ final class Judge {
 
     private static final long CALM_MILLIS = 10_000;
 
-    /** Clients miss only a leader, so calm shows nothing about the way to them. Unless one gets through, it takes this long. */
+    /** Clients miss only a leader, so calm shows nothing about the way to them. After this long they are asked to try it. */
     private static final long UNPROVEN_CALM_MILLIS = 60_000;
 
     private static final long RELAPSE_MILLIS = 300_000;
@@ -65,11 +65,17 @@ final class Judge {
     private long calmSinceMillis;
     private long relapseUntilMillis = Long.MIN_VALUE;
     private int doublings;
+    private boolean awaitsVisit;
 
     /** Why the server is slow; null if it is not. */
     @Nullable
     Symptom verdict() {
         return verdict;
+    }
+
+    /** See {@link Report#awaitsVisit}. */
+    boolean awaitsVisit() {
+        return awaitsVisit;
     }
 
     Standing standing() {
@@ -91,9 +97,10 @@ final class Judge {
         }
         coldUntilMillis = own.caughtUp() ? coldUntilMillis : nowMillis + COLD_MILLIS;
         latest = symptom;
+        awaitsVisit = false;
         // Without reports nothing shows calm: they may be stuck on the slow link.
         if (symptom == null && !peers.isEmpty()) {
-            restoreIfCalm(own, nowMillis);
+            restoreIfCalm(own, peers, nowMillis);
             return;
         }
         calmSinceMillis = nowMillis;
@@ -124,13 +131,16 @@ final class Judge {
         verdict = symptom;
     }
 
-    private void restoreIfCalm(Own own, long nowMillis) {
+    private void restoreIfCalm(Own own, List<Report> peers, long nowMillis) {
         if (verdict == null) {
             return;
         }
         long calmMillis = nowMillis - calmSinceMillis;
         boolean unproven = verdict.cause() == Cause.CLIENTS && own.unvisitedMillis() > calmMillis;
-        if (calmMillis >= (unproven ? UNPROVEN_CALM_MILLIS : CALM_MILLIS) << doublings) {
+        boolean calm = calmMillis >= (unproven ? UNPROVEN_CALM_MILLIS : CALM_MILLIS) << doublings;
+        // Without direct clients none could show the way, and none would be delayed.
+        awaitsVisit = calm && unproven && peers.stream().anyMatch(peer -> peer.missedMillis() != Samples.NONE);
+        if (calm && !awaitsVisit) {
             verdict = null;
             relapseUntilMillis = nowMillis + RELAPSE_MILLIS;
         }
@@ -162,19 +172,21 @@ final class Judge {
         long delay = accusers.stream().mapToLong(Report::delayMillis).sum() / accusers.size();
         long usual = median(accusers, Report::othersDelayMillis);
         Cause cause = isFarWorse(delay, own.lateMillis()) ? Cause.LINKS : Cause.PROCESSOR;
-        return !isFarWorse(delay, usual) || (cause == Cause.PROCESSOR && isOverworked(own, peers))
+        // Where all are late, none may get half a core however hard it works.
+        boolean worksHard = (cause == Cause.PROCESSOR && own.cores() > BUSY_CORES)
+                || Math.min(own.lateMillis(), usual) >= NOTICEABLE_MILLIS;
+        return !isFarWorse(delay, usual) || (worksHard && isBusier(own, peers))
                 ? Optional.empty()
                 : Optional.of(new Symptom(cause, delay, usual));
     }
 
     /** Its work would make any successor as late, or is the compiling that follows a start. That is for the balancer. */
-    private static boolean isOverworked(Own own, List<Report> peers) {
-        return own.cores() > BUSY_CORES
-                && areMost(
-                        peers.stream()
-                                .filter(peer -> own.cores() > BUSIER_FACTOR * peer.cores())
-                                .toList(),
-                        peers);
+    private static boolean isBusier(Own own, List<Report> peers) {
+        return areMost(
+                peers.stream()
+                        .filter(peer -> own.cores() > BUSIER_FACTOR * peer.cores())
+                        .toList(),
+                peers);
     }
 
     /** An fsync's time includes its thread's wait for the processor. */

@@ -1,13 +1,18 @@
 package dev.tidelock.cluster.slow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.slow.Judge.Own;
 import dev.tidelock.cluster.slow.Report.Standing;
 import dev.tidelock.cluster.slow.Symptom.Cause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JudgeTest {
     private static final Own WELL = new Own(2, 0, 0.3, 0, true, true);
@@ -15,13 +20,14 @@ class JudgeTest {
     private static final Own UNVISITED = new Own(2, 0, 0.3, 1_000_000, true, true);
     private static final Report CONTENT = seeing(1, 1);
     private static final Report DELAYED = seeing(200, 1);
-    private static final Report MISSING = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, 2000);
+    private static final Report MISSING = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, 2000, false);
+    private static final Report NO_CLIENTS = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, Samples.NONE, false);
 
     private final Judge judge = new Judge();
     private long nowMillis;
 
     private static Report seeing(long delayMillis, long othersDelayMillis) {
-        return new Report(Standing.SOUND, null, 2, 0.3, delayMillis, othersDelayMillis, 0);
+        return new Report(Standing.SOUND, null, 2, 0.3, delayMillis, othersDelayMillis, 0, false);
     }
 
     private @Nullable Symptom after(int seconds, Own own, Report... peers) {
@@ -57,7 +63,7 @@ class JudgeTest {
 
     @Test
     void aDiskIsComparedOnlyWithDisksThatWork() {
-        Report idle = new Report(Standing.SOUND, null, Samples.NONE, 0.3, 1, 1, 0);
+        Report idle = new Report(Standing.SOUND, null, Samples.NONE, 0.3, 1, 1, 0, false);
         assertThat(after(60, SLOW_DISK, idle, idle)).isNull();
         assertThat(after(4, SLOW_DISK, CONTENT, CONTENT)).isEqualTo(new Symptom(Cause.DISK, 150, 2));
     }
@@ -66,7 +72,7 @@ class JudgeTest {
     void complaintsCountOnlyAgainstALeaderThatNoClientReaches() {
         assertThat(after(60, WELL, MISSING, MISSING)).isNull();
         assertThat(after(60, UNVISITED, CONTENT, CONTENT)).isNull();
-        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SOUND, null, 2, 0.3, 1, 1, Samples.NONE)))
+        assertThat(after(60, UNVISITED, MISSING, NO_CLIENTS))
                 .as("clients reach only one server")
                 .isNull();
         assertThat(after(60, new Own(2, 0, 0.3, 1_000_000, false, true), MISSING, MISSING))
@@ -85,11 +91,58 @@ class JudgeTest {
     }
 
     @Test
+    void andNotBeforeThatWhileItsPeersHaveClients() {
+        assertThat(after(3, UNVISITED, MISSING, CONTENT)).isNotNull();
+        assertThat(judge.awaitsVisit()).isFalse();
+        assertThat(after(900, UNVISITED, CONTENT, NO_CLIENTS)).isNotNull();
+        assertThat(judge.awaitsVisit()).isTrue();
+        assertThat(after(1, WELL, CONTENT, NO_CLIENTS)).isNull();
+        assertThat(judge.awaitsVisit()).isFalse();
+    }
+
+    @Test
+    void withoutClientsItReturnsAfterAMinute() {
+        assertThat(after(3, UNVISITED, MISSING, CONTENT)).isNotNull();
+        assertThat(after(59, UNVISITED, NO_CLIENTS, NO_CLIENTS)).isNotNull();
+        assertThat(after(1, UNVISITED, NO_CLIENTS, NO_CLIENTS)).isNull();
+    }
+
+    @Test
+    void aReportOfTheLastReleaseIsRead() {
+        String json =
+                "{'standing':'SOUND','syncMillis':2,'cores':0.3,'delayMillis':1,'othersDelayMillis':1,'missedMillis':0}";
+        assertThat(Codec.read(ByteString.copyFromUtf8(json.replace('\'', '"')), Report.class))
+                .isEqualTo(CONTENT);
+    }
+
+    @Test
     void evenOverloadMakesNobodySuspect() {
-        Report overloaded = new Report(Standing.SOUND, null, 200, 1, 3000, 250, 0);
+        Report overloaded = new Report(Standing.SOUND, null, 200, 1, 3000, 250, 0, false);
         assertThat(after(1800, new Own(400, 20, 1, 0, true, true), overloaded, overloaded))
                 .isNull();
         assertThat(judge.standing()).isEqualTo(Standing.SOUND);
+    }
+
+    /** The figures are from a run on two crowded cores. */
+    @Test
+    void inOverloadTheBusiestIsExcusedThoughItGetsLittle() {
+        Report crowded = new Report(Standing.SOUND, null, 2, 0.28, 260, 38, 0, false);
+        assertThat(after(60, new Own(2, 197, 0.38, 0, true, true), crowded, crowded))
+                .isNull();
+        assertThat(after(60, new Own(2, 60, 0.39, 0, true, true), crowded, crowded))
+                .isNull();
+        assertThat(after(3, new Own(2, 197, 0.28, 0, true, true), crowded, crowded))
+                .as("one that is starved")
+                .isNotNull();
+    }
+
+    /** Expected to fail, as the README's known issues say. The first is even overload, and the second a leader that fills its links. */
+    @ParameterizedTest
+    @CsvSource({"400, 868, 87", "0, 200, 1"})
+    void noHealthyServerIsCalledSlow(long lateMillis, long delayMillis, long othersDelayMillis) {
+        Report peer = seeing(delayMillis, othersDelayMillis);
+        Symptom verdict = after(3, new Own(2, lateMillis, 0.35, 0, true, true), peer, peer);
+        assertThatThrownBy(() -> assertThat(verdict).isNull()).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -135,7 +188,7 @@ class JudgeTest {
 
     @Test
     void onlyOneOfThreeIsSlow() {
-        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, null, 2, 0.3, 1, 1, 0)))
+        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, null, 2, 0.3, 1, 1, 0, false)))
                 .isNull();
     }
 

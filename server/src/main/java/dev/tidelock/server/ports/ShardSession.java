@@ -30,6 +30,9 @@ public final class ShardSession {
     /** With more streams than this, a server's messages cost more than its steps. */
     private static final int CROWD = 400;
 
+    /** A client is asked at most this often to try a server that clients have missed. */
+    private static final long INVITATION_GAP_NANOS = 5_000_000_000L;
+
     private final AtomicInteger inTransit = new AtomicInteger();
     private final Ports ports;
     private final PortClient client;
@@ -41,6 +44,7 @@ public final class ShardSession {
     private final Consumer<PortResponse> listener;
     private Runnable stopWatchingTerm = () -> {};
     private Runnable stopWatchingSuccessors = () -> {};
+    private volatile long announcedNanos = System.nanoTime() - INVITATION_GAP_NANOS;
     private boolean stream;
     private boolean opened;
     private boolean ended;
@@ -142,8 +146,13 @@ public final class ShardSession {
                 open.authorize(bearer);
             }
         });
-        stopWatchingSuccessors = leadership.onSuccessor(client.connector(), successor -> {
-            tell(Session::expectRedirect);
+        stopWatchingSuccessors = leadership.onSuccessor(client.connector(), (successor, imminent) -> {
+            if (imminent) {
+                tell(Session::expectRedirect);
+            } else if (System.nanoTime() - announcedNanos < INVITATION_GAP_NANOS) {
+                return;
+            }
+            announcedNanos = System.nanoTime();
             thread.execute(() -> deliver(
                     Response.newBuilder().setNextLeader(successor.address()).build()));
         });
