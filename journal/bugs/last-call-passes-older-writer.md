@@ -51,4 +51,8 @@ With loans, `--way far` failed once on an overloaded machine. It then passed 19 
 That run counted one overdue round and one aborted round, and no run that passed had either. The far writer's first vote had not come in time, so the coordinator gave the take to the near writer.
 
 That is the rule for [late votes](one-slow-vote-stalls-near-steps.md): a shard that does not answer counts as out of reach, and its writer keeps its place. Without the rule, one slow disk stops a reader's other writers.
-It stays, and the script is unchanged.
+It stays, and the script is unchanged. `SlowVotesTest.aFarWriterKeepsItsTurnWhileItsServerStalls` shows it with a stall of 200 ms, and is expected to fail.
+
+**Failed attempt.** A round kept its takes and its precedence for at least 500 ms, as if a handover had been announced. The far writer then kept its turn through that stall.
+But one silent leaf of a funnel stopped the other writers for 513 ms, where `FairnessTest` allows 100, and four more tests failed. It was undone.
+Until the vote comes, the coordinator cannot tell the two cases apart, so no wait meets both tests.

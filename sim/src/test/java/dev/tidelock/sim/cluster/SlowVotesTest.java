@@ -4,6 +4,7 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
@@ -106,5 +107,30 @@ class SlowVotesTest {
         cluster.run(1000);
 
         assertThat(List.of(near, far)).extracting(Service::completions).containsOnly(2);
+    }
+
+    /** Expected to fail for the longer stall, as the README's known issues say. */
+    @Test
+    void aFarWriterKeepsItsTurnWhileItsServerStalls() {
+        assertThat(firstItemAfterAStallOf(20)).isEqualTo(item(1));
+        Value first = firstItemAfterAStallOf(200);
+        assertThatThrownBy(() -> assertThat(first).isEqualTo(item(1))).isInstanceOf(AssertionError.class);
+    }
+
+    private static Value firstItemAfterAStallOf(int millis) {
+        Lockstep cluster = new Lockstep("(old, young, out) { sync(old, out) sync(young, out) }", "young=0 out=0 old=1");
+        Service far = cluster.open("old");
+        Service reader = cluster.open("out");
+        far.putAll(List.of(item(0), item(1)));
+        reader.take();
+        cluster.run(200);
+        cluster.open("young").put(item(2));
+        cluster.run(200);
+        cluster.hostOf("old").paused = true;
+        reader.take();
+        cluster.run(millis);
+        cluster.hostOf("old").paused = false;
+        cluster.run(200);
+        return reader.taken.get(1);
     }
 }

@@ -301,9 +301,9 @@ class TrueRefusalsTest {
     @ValueSource(strings = {"sync", "fifo<2>"})
     void aLowPutIsNotRefusedForAFarHighItemThatHasBeenTaken(String channel) {
         Lockstep cluster = new Lockstep(
-                "(hi, a, b, c, out) { xrouter(a, lo, m) xrouter(m, b, c) %s(hi, h) prioritymerger(h, lo, out) }"
+                "(hi, a, b, c, d, out) { sync(a, lo) sync(b, lo) sync(c, lo) sync(d, lo) %s(hi, h) prioritymerger(h, lo, out) }"
                         .formatted(channel),
-                "a=0 lo=0 m=0 b=2 c=3 hi=4 h=4 out=1");
+                "a=0 lo=0 b=2 c=3 d=5 hi=4 h=4 out=1");
         cluster.spread(0, 1, 80);
         Service high = cluster.open("hi");
         Service low = cluster.open("a");
