@@ -57,3 +57,26 @@ in ticking every session 40 times a second. `Coordinator.watch` walks all undeci
 
 **Fixed** by the changes in [Crowds of clients](../crowds.md). On four quiet cores the longest wait was 3.9, 3.9 and 2.9 s. That is still over the 2 s of a failover, and on an overloaded
 machine the warm-up's backlog still fails the script (9.8 s).
+
+## The new leader had no time for steps
+
+At the script's rate the backlog is there before the kill, and hides all else. So these runs have its 6,000 clients at 1,000 puts a second, on three cores of a machine with a load of 40 to 70.
+Half a core was idle before the kill, and a put still waited 4.2 to 5.6 s. A plain queue on the failed shard waited 3.7 s, though that was led after 0.6 s and all clients were back after 1.5 s.
+
+The profile was flat again, but a log of each turn showed a stall. A turn fires for 2 ms, whatever waits, and between turns the loop spent 20 to 270 ms on sockets and other input. So steps had about a tenth of the time,
+and over 200 parts stood in line for more than 1.5 s. A part that was preempted in its slice passed for busy, and all of those shared one slice a turn.
+
+**Attempt.** Quiet parts may go round once in a turn, and busy parts then for as long again. The second version limits that round to the pause before the turn ([the patch](../attempts/parts-go-round-after-pause.patch), with its test).
+Each figure is the longest wait of one run.
+
+| The round's limit | Puts a second | Without it | With it |
+|---|---|---|---|
+| None | 1,000, under a profiler | 5.6 s | 3.9 s |
+| None | 1,000, with turns logged | 4.2 s | 3.1 s |
+| None | 7,500, which these cores cannot hold | 11 s | 23 s, on a busier machine |
+| The pause | 1,000 | 3.9 s | 3.2 s |
+| The pause | 5,000 | 4.8 s | 6.0 s |
+
+It emptied the line, but no run met the 2 s. At both higher rates it was worse, and the median before the kill had doubled, perhaps since a step's messages wait for longer turns. So it was undone. It has not been run on quiet cores.
+
+Of those 3.1 s, 1.4 went to the election, building the parts and a collection, and 1.3 to the first turns of 400 parts. The cores were never more than a twentieth idle then in the profiled runs, and the compilers took over a third of them.
