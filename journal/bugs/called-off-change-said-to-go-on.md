@@ -6,4 +6,4 @@
 
 **Fix.** It is said only at a stage that cannot be called off (`Stage.isCertain`). At any other, the answer asks for a repeat.
 
-**Test.** `called_off_change_said_to_go_on`.
+**Test.** `called_off_change_said_to_go_on`. It is a race: in one run on the old code, the undeploy did go on.

@@ -209,6 +209,7 @@ final class PortStream extends ServerCall.Listener<Request> {
             return false;
         }
         metrics.relayed();
+        writer.noteRelay();
         var side = new Relay.Client(() -> writer.isDrained() && call.isReady(), this::send, () -> call.request(1));
         relay = new Relay(ports, shard, leader, tunnels.apply(leader), thread, side);
         relay.start(first);

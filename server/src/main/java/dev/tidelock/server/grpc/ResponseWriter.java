@@ -26,6 +26,7 @@ final class ResponseWriter {
     private final Runnable onRoom;
     private String connector = "";
     private boolean awaitingRoom;
+    private boolean relayed;
     private boolean closed;
 
     /** @param onRoom is run when a {@link #write} that lacked room is worth another try */
@@ -51,6 +52,11 @@ final class ResponseWriter {
     /** Names the connector whose share of the pool the responses take. */
     void chargeTo(String name) {
         connector = name;
+    }
+
+    /** The pool lets a relayed response in as it leaves the tunnel. Asked again, it would count the response against itself. */
+    void noteRelay() {
+        relayed = true;
     }
 
     void add(PortResponse response) {
@@ -97,7 +103,7 @@ final class ResponseWriter {
         if (awaitingRoom || bytes <= CallBuffers.SMALL_RESPONSE_BYTES) {
             return !awaitingRoom;
         }
-        if (room.tryHold(connector, bytes)) {
+        if (relayed || room.tryHold(connector, bytes)) {
             room.startWriting(bytes);
         } else {
             awaitingRoom = true;
