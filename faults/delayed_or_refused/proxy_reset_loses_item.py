@@ -7,41 +7,17 @@ within 2 s. With `--way http` the reader has no library, and repeats its take. W
 """
 
 import signal
-import socket
 import time
-from contextlib import suppress
-from functools import partial
 
 from harness import services
 from harness.cluster import Cluster, Verdict, background, finish, options, run
+from harness.narrow_link import Proxy
 from harness.open_requests import Sent
 
 READER = """import tidelock
 reader = tidelock.connect().reader("tap/out", "reader")
 print("open")
 print(reader.take(timeout=6))"""
-
-
-def proxy(target: str, ends: list[socket.socket]) -> str:
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def carry(source: socket.socket, sink: socket.socket) -> None:
-        with suppress(OSError):
-            while piece := source.recv(32_768):
-                sink.sendall(piece)
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def accept() -> None:
-        for _ in range(100):
-            near = listener.accept()[0]
-            far = socket.create_connection(("127.0.0.1", int(target.rpartition(":")[2])))
-            ends.append(near)
-            background(partial(carry, near, far))
-            background(partial(carry, far, near))
-
-    background(accept)
-    return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def over_http(c: Cluster, control: bool) -> Verdict:
@@ -63,8 +39,8 @@ def case() -> Verdict:
         c.deploy("tap", "(in, out) { lossy(in, out) }")
         if given.way == "http":
             return over_http(c, given.control)
-        ends: list[socket.socket] = []
-        reader = services.start(c, services.command(c, "python", READER), addresses=proxy(c.servers[0].address, ends))
+        proxy = Proxy(c.servers[0].address)
+        reader = services.start(c, services.command(c, "python", READER), addresses=proxy.address)
         services.hear(reader)
         time.sleep(1)
         if given.way == "dead":
@@ -77,8 +53,8 @@ def case() -> Verdict:
             seconds = time.monotonic() - began
             return put.ok and seconds < 2, f"after {seconds:.1f} s, the put got {put}"
         reader.send_signal(signal.SIGSTOP)
-        for end in [] if given.control else list(ends):
-            end.shutdown(socket.SHUT_RDWR)
+        if not given.control:
+            proxy.end_connections()
         time.sleep(0.05)
         putting = background(lambda: c.put("tap/in", "writer", 1, "item"))
         time.sleep(0.25)

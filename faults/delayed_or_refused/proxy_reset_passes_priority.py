@@ -2,21 +2,19 @@
 """No step relies on the absence of a library's requests for a second after a proxy has closed its connection, and a
 `prioritymerger` passes no saved high put (docs/promises.md, Waiting).
 
-A writer behind a proxy has 8 high puts of 100 kB saved, and 8 low puts are saved too. The proxy ends the connection,
-and the writer is back after 0.3 s. Meanwhile a reader asks for 16 items. The high ones must all come first. With
+A writer behind a proxy has 12 high puts of 100 kB saved, and 12 low puts are saved too. The proxy ends the connection,
+and the writer is back after 0.3 s. Meanwhile a reader asks for 24 items. The high ones must all come first. With
 `--bytes 100` they fit one message. With `--control` the connection stays.
 """
 
 import signal
-import socket
 import time
-from contextlib import suppress
-from functools import partial
 
 from harness import services
-from harness.cluster import Cluster, Verdict, background, options, run
+from harness.cluster import Cluster, Verdict, options, run
+from harness.narrow_link import Proxy
 
-COUNT = 8
+COUNT = 12
 WRITERS = {
     "python": """import sys, tidelock
 writer = tidelock.connect().writer("m/high", "alarms")
@@ -35,44 +33,21 @@ console.log("sent");""",
 }
 
 
-def proxy(target: str, ends: list[socket.socket]) -> str:
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def carry(source: socket.socket, sink: socket.socket) -> None:
-        with suppress(OSError):
-            while piece := source.recv(32_768):
-                sink.sendall(piece)
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def accept() -> None:
-        for _ in range(100):
-            near = listener.accept()[0]
-            far = socket.create_connection(("127.0.0.1", int(target.rpartition(":")[2])))
-            ends.append(near)
-            background(partial(carry, near, far))
-            background(partial(carry, far, near))
-
-    background(accept)
-    return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
 def case() -> Verdict:
     given = options(language=services.LANGUAGES, bytes=100_000, control=False)
     with Cluster(1, heap="512m") as c:
         c.deploy("m", "(high, low, out) { prioritymerger(high, low, out) }")
-        ends: list[socket.socket] = []
+        proxy = Proxy(c.servers[0].address)
         program = services.command(c, given.language, WRITERS[given.language])
-        writer = services.start(c, program, COUNT, given.bytes, addresses=proxy(c.servers[0].address, ends))
+        writer = services.start(c, program, COUNT, given.bytes, addresses=proxy.address)
         services.hear(writer)
         for seq in range(1, COUNT + 1):
             c.ask(0, "m/low", seq, 30, "l")
         time.sleep(3)
         writer.send_signal(signal.SIGSTOP)
         began = time.monotonic()
-        for end in [] if given.control else list(ends):
-            with suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
+        if not given.control:
+            proxy.end_connections()
         time.sleep(0.05)
         takes = [c.ask(0, "m/out", seq, 20) for seq in range(1, 2 * COUNT + 1)]
         time.sleep(0.25)

@@ -7,7 +7,8 @@
 **Fix.** Each stream shows its session's random number. The closing one says `withdraw`, and the leader ends only the streams and requests with that number. Writers that share a name now close in the same way.
 To resume only if `leave` is unanswered would have left the bug on slow links.
 
-**Costs.** The log has no such numbers. So just after a failover, a close also withdraws the saved puts that a sharing session has yet to repeat, until it does.
-A server of 0.4.0 ignores `withdraw`, and has only `leave`. With the cluster out of reach, a sharing writer with puts waiting takes 2 s to close, not one.
+At first the log lacked those numbers, so a close just after a failover also withdrew what a sharing session had yet to repeat. A stream's saved request now has the number where an HTTP request has its ticket.
 
-**Test.** `closing_writer_ends_sharing_successor`, `test_endings.py` and `DurableWaitingTest.aWithdrawalEndsOnlyTheRequestsOfItsOwner`.
+**Costs.** A server of 0.4.0 [ignores `withdraw`](closed-put-stays-at-old-server.md). With the cluster out of reach, a sharing writer with puts waiting takes 2 s to close, not one.
+
+**Test.** `closing_writer_ends_sharing_successor`, `test_endings.py` and `DurableWaitingTest.aWithdrawalEndsOnlyTheRequestsOfItsOwner`, with the test after it.

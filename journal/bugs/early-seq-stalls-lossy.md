@@ -6,7 +6,7 @@
 
 **Cause.** A port counted as unknown while any connected client had a gap, since the missing request was probably on its way.
 
-**Fix.** The doubt ends after 2 s. The time runs for the port, from its first gap until it has none, so clients with overlapping gaps cannot prolong it.
+**Fix.** The doubt ends after 2 s. At first the time ran for the whole port, which [lost items](old-gap-uses-up-wait.md).
 
 **Failed attempt.** Removing the rule lost an item past a take that had only been overtaken by its successor, which `OutcomesTest` rightly refused.
 

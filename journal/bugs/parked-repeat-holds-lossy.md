@@ -7,4 +7,6 @@ It compared the note with the client's requests only when that client opened a s
 
 **Fix.** It compares them as it opens. For that the note must have the last parked seq, where it had the first.
 
+That alone broke seed 5457, whose reader repeated all its takes and was still awaited, since it had no ticket. [Any session's last repeat](proxy-reset-passes-priority.md) now ends the wait.
+
 **Test.** `SentAwayTest.ofParkedTakesOnlyThoseAreAwaitedThatTheOldPartHasNotSaved`.

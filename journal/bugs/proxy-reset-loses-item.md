@@ -10,4 +10,4 @@
 - **Left.** A library that needs longer, or meets a failover in that second. And HTTP, where closing the connection is the ordinary way to withdraw (`--way http`, expected to fail).
 - **Tests.** `proxy_reset_loses_item` and `DurableWaitingTest.aStreamWhoseConnectionWasClosedHasASecondToReturn`.
 
-An independent model tester of this fix found that the wait ends with the client's first message, though its repeats may take several (`proxy_reset_passes_priority`). That is open.
+An independent model tester of this fix found that [the wait ended too early](proxy-reset-passes-priority.md).

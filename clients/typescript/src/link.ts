@@ -161,7 +161,20 @@ export class Link {
 
   /** Ends all that was sent so far, even what is still on its way. */
   withdraw(): void {
-    this.#open = { ...this.#open, withdraw: true };
+    this.#reopen({ withdraw: true });
+  }
+
+  asksToWithdraw(): boolean {
+    return !!this.#open.withdraw;
+  }
+
+  /** Ends all that the name's sessions have sent, unless another has resumed it by now. */
+  resumeAgain(): void {
+    this.#reopen({ withdraw: false, resume: true, follows: this.#open.generation ?? 0, generation: newId() });
+  }
+
+  #reopen(changes: Open): void {
+    this.#open = { ...this.#open, ...changes };
     for (const stream of this.#streams) this.#drop(stream);
     this.#lostLeader = "";
     this.#asked.clear();

@@ -181,6 +181,10 @@ export class Session implements Listener {
       this.end(new TidelockError("WRONG_DIRECTION", `${this.port} ${advice}`));
       return;
     }
+    if (this.#link.asksToWithdraw() && !opened.withdrawn && this.settings.resume) {
+      this.#link.resumeAgain();
+      return;
+    }
     if (this.atOpen === undefined) {
       const { keepOutcomes, startingAt } = this.settings;
       this.atOpen = opened;

@@ -112,7 +112,7 @@ class Open(_message.Message):
     def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saves_requests", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +122,8 @@ class Opened(_message.Message):
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     OTHERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FIELD_NUMBER: _ClassVar[int]
+    SAVES_REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    WITHDRAWN_FIELD_NUMBER: _ClassVar[int]
     cluster: str
     done: int
     fallbacks: _containers.RepeatedScalarFieldContainer[str]
@@ -131,7 +133,9 @@ class Opened(_message.Message):
     next_seq: int
     others_silent: bool
     relayed: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ...) -> None: ...
+    saves_requests: bool
+    withdrawn: bool
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ...) -> None: ...
 
 class Puts(_message.Message):
     __slots__ = ["cancelled", "first_seq", "opaque", "timeout_ms", "values", "waited_ms"]

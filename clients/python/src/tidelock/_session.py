@@ -259,6 +259,9 @@ class Session:
             advice = "is an output: take from it" if self._puts else "is an input: put to it"
             self.end(TidelockError(Code.WRONG_DIRECTION, f"{self.port} {advice}"))
             return
+        if self._link.asks_to_withdraw() and not opened.withdrawn and self.options.resume:
+            self._link.resume_again()
+            return
         with self.lock:
             if not self.opened.is_set():
                 self.at_open = opened

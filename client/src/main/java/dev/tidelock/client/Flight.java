@@ -32,13 +32,16 @@ final class Flight {
     private long turnedAwayBytes;
     private long fastestNanos = Long.MAX_VALUE;
 
+    /** Whether a put that is held back could be passed. The limit then holds only once the cluster has had no room. */
+    boolean urgent;
+
     long limitBytes() {
         return limitBytes;
     }
 
     /** A put of any size may go while this is false. */
     boolean isFull() {
-        return bytes >= limitBytes;
+        return bytes >= limitBytes && !urgent;
     }
 
     long bytes() {
@@ -56,6 +59,7 @@ final class Flight {
     /** The cluster has no room for a put that is in flight. */
     void turnedAway(Payload value) {
         settled(value);
+        urgent = false;
         turnedAwayBytes += weight(value);
         limitBytes = Math.max(1, Math.min(limitBytes, bytes));
     }

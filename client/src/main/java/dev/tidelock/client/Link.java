@@ -157,7 +157,20 @@ final class Link {
 
     /** Ends all that was sent so far, even what is still on its way. */
     void withdraw() {
-        open = open.toBuilder().setWithdraw(true).build();
+        reopen(open.toBuilder().setWithdraw(true));
+    }
+
+    /** The same for all sessions of the name, unless another has resumed it by now. */
+    void resumeAgain() {
+        reopen(open.toBuilder()
+                .setWithdraw(false)
+                .setResume(true)
+                .setFollows(open.getGeneration())
+                .setGeneration(newId()));
+    }
+
+    private void reopen(Open.Builder next) {
+        open = next.build();
         streams().forEach(Stream::drop);
         lostLeader = "";
         asked.clear();
@@ -166,6 +179,10 @@ final class Link {
 
     private static long newId() {
         return IDS.nextLong(2, Long.MAX_VALUE);
+    }
+
+    boolean asksToWithdraw() {
+        return open.getWithdraw();
     }
 
     boolean isWritable() {

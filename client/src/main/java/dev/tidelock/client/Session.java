@@ -308,6 +308,10 @@ final class Session implements Link.Listener {
                     Code.WRONG_DIRECTION, port + (puts ? " is an output: take from it" : " is an input: put to it")));
             return;
         }
+        if (link.asksToWithdraw() && !state.getWithdrawn() && resumes()) {
+            link.resumeAgain();
+            return;
+        }
         synchronized (this) {
             if (firstSeq == 0) {
                 atOpen = state;
@@ -325,6 +329,7 @@ final class Session implements Link.Listener {
             cancelWanted = false;
             forgetSent = false;
             checkInDue = true;
+            window.flight.urgent = state.getSavesRequests();
             flushIn(0);
         }
         if (isOpen()) {

@@ -72,6 +72,13 @@ class FlightTest extends ClientFixture {
     }
 
     @Test
+    void noPutIsHeldBackWhereItCouldBePassed() throws InterruptedException {
+        cluster.savesRequests = true;
+        var unused = putAll(connection.writer("wire/in"), MANY);
+        awaitPutsSent(MANY.size());
+    }
+
+    @Test
     void putsThatWereHeldBackAreRefusedByACancelAndByTheirTimeouts() {
         PortWriter writer = connection.writer("wire/in");
         List<CompletableFuture<Outcome>> cancelled = putAll(writer, MANY);

@@ -14,6 +14,9 @@ public interface Caller {
     /** Comes just before {@link #opened}, with the generation in which a later session would go on. */
     default void joined(long generation) {}
 
+    /** Comes just before {@link #opened}, if steps rely on the absence of requests at the port. */
+    default void savesRequests() {}
+
     /** Comes just before {@link #failed}, if the name is not in the generation that the opening {@linkplain Opening#follows follows}. */
     default void outdated(long current) {}
 

@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class FakeCluster implements AutoCloseable {
     public static final int NO_LEADER = -1;
 
+    public volatile boolean savesRequests;
+
     final Map<String, FakePort> ports = new HashMap<>();
     final Set<FakeStream> streams = new HashSet<>();
     final Set<FakeStream> unflushed = new HashSet<>();

@@ -119,6 +119,8 @@ final class FakeStream implements StreamObserver<Request> {
                         .setIsPutPort(port.puts)
                         .setNextSeq(client.nextSeq)
                         .setDone(client.done)
+                        .setWithdrawn(request.getWithdraw())
+                        .setSavesRequests(cluster.savesRequests)
                         .addAllFallbacks(cluster.addresses()))
                 .build());
     }

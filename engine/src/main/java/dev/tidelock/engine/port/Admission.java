@@ -38,6 +38,7 @@ final class Admission {
             session.noteAccepted(lane, seq);
             lane.timeouts.refuseFirst(fingerprint);
             session.answer(seq, ledger.outcome(seq), false);
+            session.noteWord();
         } else if (known == null && value != null && !lane.port.hasRoomToWait(value, seq == ledger.nextSeq())) {
             session.reject(seq, Problem.TOO_MANY, "over " + Limits.WAITING_BYTES + " bytes of puts are waiting");
         } else if (hasRoom(lane, seq, value, timeoutNanos)) {

@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.store.Effect;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,7 +21,8 @@ final class AwaitedClients {
     /** Of each client that the log names, or that may be redialling. */
     private final Map<ClientLane, Absence> leases = new HashMap<>(0);
 
-    private final Set<ClientLane> absent = new HashSet<>(0);
+    /** With the last seq that each is known to have asked for, or 1. */
+    private final Map<ClientLane, Long> absent = new HashMap<>(0);
 
     /** The clients whose {@linkplain ParkedSessions parked} requests were lost, and that have opened no session since, by {@link #hash}. */
     private final Map<Integer, Absence> parked = new HashMap<>(0);
@@ -37,7 +36,7 @@ final class AwaitedClients {
     }
 
     boolean contains(ClientLane lane) {
-        return absent.contains(lane);
+        return absent.containsKey(lane);
     }
 
     /** The client is about to be sent away. */
@@ -57,20 +56,31 @@ final class AwaitedClients {
     void await(ClientLane lane, long lastSeq) {
         if (port.canBeReason()) {
             expect(lane, lastSeq);
-            absent.add(lane);
-            port.noteAwaited();
+            noteAbsent(lane, lane.note(Effect.Note.AWAITED));
         } else {
             lane.setNote(Effect.Note.AWAITED, 0);
         }
     }
 
     /** The client has died, or is about to be back. The log does not name it, or a dead one would cost the next leader a whole lease. */
-    void awaitRedial(ClientLane lane) {
-        if (port.canBeReason() && !leases.containsKey(lane)) {
-            leases.put(lane, new Absence(port.region.context, REDIAL_NANOS, () -> end(lane)));
-            absent.add(lane);
-            port.noteAwaited();
+    void awaitRedial(ClientLane lane, long lastSeq) {
+        if (port.canBeReason() && !isBack(lane, lastSeq)) {
+            leases.computeIfAbsent(lane, _ -> new Absence(port.region.context, REDIAL_NANOS, () -> end(lane)));
+            noteAbsent(lane, lastSeq);
         }
+    }
+
+    /** The client lives, so it has a whole lease for its repeats. */
+    void noteRedial(ClientLane lane) {
+        Long lastSeq = absent.get(lane);
+        if (lastSeq != null && lane.note(Effect.Note.AWAITED) == 0) {
+            await(lane, lastSeq);
+        }
+    }
+
+    private void noteAbsent(ClientLane lane, long lastSeq) {
+        absent.merge(lane, lastSeq, Math::max);
+        port.noteAwaited();
     }
 
     void restore(ClientLane lane) {
@@ -98,7 +108,7 @@ final class AwaitedClients {
         if (!parked.isEmpty()) {
             int hash = hash(lane.ledger.client());
             long lastSeq = port.store.generations().note(hash, Effect.Note.PARKED);
-            if (lastSeq >= Math.max(lane.waiting.gap(), lane.position())) {
+            if (!hasAll(lane, lastSeq)) {
                 await(lane, lastSeq);
             }
             if (lastSeq != 0) {
@@ -119,11 +129,20 @@ final class AwaitedClients {
         }
     }
 
-    /** Without a stream, a client repeats its requests one by one, so it is back only with the last. */
-    void noteRepeat(ClientLane lane) {
-        if (contains(lane) && Math.max(lane.waiting.gap(), lane.position()) > lane.note(Effect.Note.AWAITED)) {
+    /** The client has sent a request, or a stream's first message. Its repeats may take several, and it is back only with the last. */
+    void noteWord(ClientLane lane) {
+        Long lastSeq = absent.get(lane);
+        if (lastSeq != null && (hasAll(lane, lastSeq) || isBack(lane, lastSeq))) {
             end(lane);
         }
+    }
+
+    static boolean isBack(ClientLane lane, long lastSeq) {
+        return (lastSeq == 1 || hasAll(lane, lastSeq)) && lane.hasStream();
+    }
+
+    private static boolean hasAll(ClientLane lane, long lastSeq) {
+        return Math.max(lane.waiting.gap(), lane.position()) > lastSeq;
     }
 
     /** The client is back, or is not coming. */
@@ -142,7 +161,7 @@ final class AwaitedClients {
         if (lease != null) {
             lease.cancel();
         }
-        if (absent.remove(lane)) {
+        if (absent.remove(lane) != null) {
             port.noteAwaited();
         }
     }

@@ -53,9 +53,7 @@ final class Bearers {
             boolean revoked = context.host.door().isRevoked(use.bearer().id());
             if (revoked || nowMillis >= use.bearer().expiresMillis()) {
                 long lastSeq = withdraw(use, revoked ? "was revoked" : "expired");
-                if (lastSeq > 0
-                        && (!revoked || doubted.contains(use))
-                        && !use.lane().hasStream()) {
+                if (lastSeq > 0 && (!revoked || doubted.contains(use)) && !AwaitedClients.isBack(use.lane(), lastSeq)) {
                     use.lane().port.awaited.await(use.lane(), lastSeq);
                 }
             }

@@ -44,8 +44,8 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** Whether some requests wait behind one that is cancelled or has not arrived, and the client is there. */
-    private boolean interrupted;
+    /** The request that is cancelled or has not arrived, if some wait behind it and the client is there. Otherwise 0. */
+    private long missingSeq;
 
     /** Whether requests wait only for the client to say done. */
     private boolean heldBack;
@@ -109,13 +109,6 @@ public final class ClientLane extends Lane {
 
     boolean isConnected() {
         return sessions.stream().anyMatch(PortSession::isSignOfClient);
-    }
-
-    /** The client has said which requests it has. */
-    void noteReturn() {
-        if (port.awaited.contains(this)) {
-            port.awaited.end(this);
-        }
     }
 
     long note(int kind) {
@@ -234,9 +227,7 @@ public final class ClientLane extends Lane {
         if (durable != null) {
             durable.asked(seq, timeoutNanos);
             port.bearers.watch(this, session);
-            if (session.hasTicket() && !session.isRestored()) {
-                port.awaited.noteRepeat(this);
-            }
+            session.noteWord();
         }
     }
 
@@ -494,9 +485,10 @@ public final class ClientLane extends Lane {
     /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
     private void reviewDoubts() {
         long offerable = Math.max(0, waiting.limit() - position());
-        if (interrupted != (waiting.count() > offerable && isConnected())) {
-            interrupted = !interrupted;
-            port.gaps.count(interrupted);
+        long missing = waiting.count() > offerable && isConnected() ? position() + offerable : 0;
+        if (missingSeq != missing) {
+            missingSeq = missing;
+            port.gaps.note(this, missing != 0);
         }
         if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
             heldBack = !heldBack;

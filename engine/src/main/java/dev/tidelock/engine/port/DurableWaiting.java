@@ -258,7 +258,7 @@ final class DurableWaiting {
 
     private Effect.Terms terms(Request request, PortSession asker, long timeoutNanos) {
         Bearer bearer = context.host.level() >= TOKEN_LEVEL ? asker.bearer() : null;
-        return new Effect.Terms(timeoutNanos, asker.ticket(), request.value, bearer);
+        return new Effect.Terms(timeoutNanos, asker.savedTicket(), request.value, bearer);
     }
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {

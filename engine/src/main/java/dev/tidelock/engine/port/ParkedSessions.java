@@ -185,6 +185,12 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void closeInDoubt() {
+            closed = true;
+            call(0, Session::closeInDoubt);
+        }
+
+        @Override
         public void detach() {
             closed = true;
             call(0, Session::detach);

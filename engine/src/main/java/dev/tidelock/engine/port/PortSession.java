@@ -88,6 +88,7 @@ public final class PortSession implements Session {
     static PortSession restored(Context context, long ticket, @Nullable Bearer bearer) {
         PortSession session = new PortSession(context, null);
         session.ticket = ticket;
+        session.owner = ticket;
         session.detached = true;
         session.restored = true;
         session.bearer = bearer;
@@ -121,6 +122,9 @@ public final class PortSession implements Session {
         pinned = port.generations.pins(opening, port.generations.of(opened));
         onlooker = opening.kind() == Opening.Kind.CALL && !opening.resume();
         opened.join(this);
+        if (opening.kind().isStream() && opening.generation() != Opening.ANY_GENERATION) {
+            port.awaited.noteRedial(opened);
+        }
         if (context.handovers > 0 && opening.kind().isStream()) {
             beginStream();
         }
@@ -140,7 +144,7 @@ public final class PortSession implements Session {
         }
     }
 
-    /** The log names no stream's owner. If a restored request was another's, that one is about to repeat it. */
+    /** Release 0.4.0 logs no stream's owner. If such a request was another's, that one is about to repeat it. */
     private static void withdrawOwnedBy(long leaver, ClientLane at) {
         at.sessions.stream()
                 .filter(session -> session.owner == leaver)
@@ -326,8 +330,13 @@ public final class PortSession implements Session {
     @Override
     public void checkIn() {
         checkedIn = true;
-        if (lane != null) {
-            lane.noteReturn();
+        noteWord();
+        heedHandover();
+    }
+
+    void noteWord() {
+        if (lane != null && lane.port.awaited.contains(lane)) {
+            lane.port.awaited.noteWord(lane);
             heedHandover();
         }
     }
@@ -344,9 +353,13 @@ public final class PortSession implements Session {
 
     @Override
     public void close() {
+        close(false);
+    }
+
+    private void close(boolean mayReturn) {
         ClientLane left = lane;
         boolean hadPlace = left != null && !left.place.awaitsRepeat();
-        disconnect();
+        disconnect(mayReturn);
         if (left != null && hadPlace) {
             left.place.giveUp();
         }
@@ -356,15 +369,19 @@ public final class PortSession implements Session {
     public void closeInDoubt() {
         ClientLane left = lane;
         boolean waited = left != null && highestSeq >= left.position();
-        close();
+        close(true);
         if (left != null && waited) {
-            left.port.awaited.awaitRedial(left);
+            left.port.awaited.awaitRedial(left, highestSeq);
         }
     }
 
-    private void disconnect() {
+    private void disconnect(boolean mayReturn) {
         // The handover has not redirected a stream that ends in this term.
-        if (stream && lane != null && lane.sessions.size() == 1 && checkedIn) {
+        if (stream
+                && lane != null
+                && lane.sessions.size() == 1
+                && checkedIn
+                && !(mayReturn && lane.port.awaited.contains(lane))) {
             lane.port.awaited.end(lane);
         }
         caller = null;
@@ -381,7 +398,7 @@ public final class PortSession implements Session {
             detached = lane.port.savesRequests() || (hasTicket() && lane.timeouts.isClosing(this));
         }
         ClientLane left = lane;
-        disconnect();
+        disconnect(true);
         if (left != null && detached && stream && context.host.door().openNanos() == 0) {
             left.port.awaited.await(left, 1);
         }
@@ -411,8 +428,9 @@ public final class PortSession implements Session {
         return ticket != 0;
     }
 
-    long ticket() {
-        return ticket;
+    /** Tells it from the client's other sessions in the log. */
+    long savedTicket() {
+        return hasTicket() ? ticket : owner;
     }
 
     void noteWaiting(long seq) {
@@ -556,9 +574,13 @@ public final class PortSession implements Session {
             long nextSeq = lane.ledger.nextSeq();
             long done = lane.ledger.done();
             long generation = port.generations.of(lane);
+            boolean saves = port.canBeReason();
             tell(listener -> {
                 announced = true;
                 listener.joined(generation);
+                if (saves) {
+                    listener.savesRequests();
+                }
                 listener.opened(port.operation(), nextSeq, done);
             });
         }

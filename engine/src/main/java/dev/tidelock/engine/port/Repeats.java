@@ -136,6 +136,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void savesRequests() {
+        pass(Caller::savesRequests);
+    }
+
+    @Override
     public void outdated(long current) {
         pass(listener -> listener.outdated(current));
     }

@@ -58,6 +58,7 @@ final class Answers implements Caller {
     private long doneAsked;
     private long doneAwaited;
     private long generation;
+    private boolean savesRequests;
     private long generationToFollow;
     private long nextSeqAtErasure;
     private long timedSeq;
@@ -109,6 +110,11 @@ final class Answers implements Caller {
     }
 
     @Override
+    public void savesRequests() {
+        savesRequests = true;
+    }
+
+    @Override
     public void outdated(long current) {
         generationToFollow = current;
     }
@@ -125,6 +131,7 @@ final class Answers implements Caller {
                         .setIsPutPort(operation == Operation.PUT)
                         .setNextSeq(nextSeq)
                         .setDone(done)
+                        .setSavesRequests(savesRequests)
                         .setGeneration(generation));
     }
 

@@ -79,6 +79,7 @@ public final class ShardSession {
                         .setLeader(ports.self().address())
                         .addAllFallbacks(ports.fallbacks(shard))
                         .setOthersSilent(ports.hearing().isSilent(client))
+                        .setWithdrawn(client.open().getWithdraw())
                         .build(),
                 Handshake.mask(client.open(), ports.clusterId()),
                 this::handOver,

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.engine.Session.NO_TIMEOUT;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
@@ -139,6 +140,41 @@ class DurableWaitingTest {
         assertThat(reader.taken).hasSize(returns ? 1 : 0);
     }
 
+    @Test
+    void norThoseThatASharerHasYetToRepeatAfterAFailover() {
+        assertThatASharerKeepsItsTake(2);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void norIfAnEarlierReleaseSavedThemWithoutTheirOwner() {
+        assertThatThrownBy(() -> assertThatASharerKeepsItsTake(0)).isInstanceOf(AssertionError.class);
+    }
+
+    private void assertThatASharerKeepsItsTake(long owner) {
+        ownedBy(1, Opening.Kind.STREAM).session.take(2, NO_TIMEOUT);
+        Service sharer = ownedBy(owner, Opening.Kind.STREAM);
+        sharer.take();
+        strike(Mishap.TWO_FAILOVERS, "out", sharer);
+        ownedBy(1, Opening.Kind.WITHDRAWAL);
+        cluster.open("in").putAll(List.of(item(1), item(2)));
+        cluster.run(50);
+
+        assertThat(ownedBy(2, Opening.Kind.STREAM).hears()).containsExactly("opened at 2 after done 0");
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void aLibraryThatHasDiedHoldsNoStep() {
+        takeOne(NO_TIMEOUT).session.closeInDoubt();
+        Service writer = cluster.open("in");
+        writer.put(item(1));
+        cluster.run(500);
+        assertThatThrownBy(() -> assertThat(writer.completions()).isOne()).isInstanceOf(AssertionError.class);
+        cluster.run(550);
+        assertThat(writer.completions()).isOne();
+    }
+
     private Service ownedBy(long owner, Opening.Kind kind) {
         var opening = new Opening(kind, false, Opening.FIRST_GENERATION, Opening.ANY_GENERATION, 0, owner);
         return new Service(cluster, "out", "reader", opening);
@@ -270,6 +306,30 @@ class DurableWaitingTest {
         cluster.open("out", "reader").session.take(2, 100 * SECOND);
         cluster.run(2000);
         assertThat(takeWaits()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1900, 5000})
+    void aGapHasItsTwoSecondsThoughAnotherStaysOpen(int laterMillis) {
+        cluster.open("out", "stuck").session.take(2, 100 * SECOND);
+        cluster.run(laterMillis);
+        Service reader = cluster.open("out", "reader");
+        reader.session.take(2, NO_TIMEOUT);
+        cluster.open("in").put(item(1));
+        cluster.run(1900);
+        reader.take();
+        assertThat(reader.hears()).containsExactly("1 completed");
+    }
+
+    @Test
+    void gapsThatOverlapHoldAStepForFourSecondsInAll() {
+        Service writer = cluster.open("in");
+        writer.put(item(1));
+        for (int reader = 0; reader < 41; reader++) {
+            cluster.open("out", "reader" + reader).session.take(2, 100 * SECOND);
+            cluster.run(100);
+        }
+        assertThat(writer.completions()).isOne();
     }
 
     @Test

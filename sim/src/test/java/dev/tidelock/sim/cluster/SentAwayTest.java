@@ -4,6 +4,7 @@ import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.engine.Bearer;
+import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader behind a lossy that is redirected, or whose token ends. */
 class SentAwayTest {
@@ -187,6 +189,43 @@ class SentAwayTest {
         }
         writer.put(item(3));
         assertThat(writer.hears()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reset", "two resets", "expiry", "expiry amid the repeats"})
+    void aStreamIsBackOnlyWithTheLastOfItsRepeats(String cause) {
+        Service reader = stream();
+        reader.session.authorize(new Bearer(TOKEN, cluster.millis() + (cause.equals("expiry") ? 100 : 1000)));
+        reader.takeAll(2);
+        reader.session.checkIn();
+        cluster.run(5);
+        if (cause.startsWith("expiry")) {
+            reader.session.detach();
+        } else {
+            reader.session.closeInDoubt();
+        }
+        cluster.run(500);
+        Service back = reconnectWithOneTake();
+        if (cause.equals("two resets")) {
+            back.session.closeInDoubt();
+            back = reconnectWithOneTake();
+        }
+        cluster.run(3000);
+        Service writer = cluster.open("in");
+        writer.putAll(List.of(item(1), item(2), item(3)));
+        cluster.run(100);
+        back.take();
+
+        assertThat(writer.hears()).hasSize(3);
+        assertThat(back.taken).containsExactly(item(1), item(2));
+    }
+
+    private Service reconnectWithOneTake() {
+        Service back = new Service(cluster, "out", "out-client", new Opening(false, Opening.FIRST_GENERATION));
+        back.session.beginStream();
+        back.take();
+        back.session.checkIn();
+        return back;
     }
 
     @Test
