@@ -4,7 +4,8 @@
 
 A filter before a `jobs` is edited while that holds a job. That job and the next leave, but the buffer is never empty.
 Then a transformer behind it is edited, and once more after all that was held at that try has left too. One of the
-tries must be accepted. --buffer delay has a `delay` there, and --control a `fifo`.
+tries must be accepted. --buffer delay has a `delay` there, and --control a `fifo`. With --backlog a finished job
+always waits at `out`.
 """
 
 from harness.cluster import Cluster, Verdict, options, run, say
@@ -17,7 +18,7 @@ BUFFERS = {
 
 
 def case() -> Verdict:
-    chosen = options(buffer=("jobs", "delay"), control=False)
+    chosen = options(buffer=("jobs", "delay"), backlog=False, control=False)
     kind = "fifo" if chosen.control else chosen.buffer
     ports = "in, out, work, result, failed" if kind == "jobs" else "in, out"
     first = f'({ports}) {{ filter<"value > 0">(in, a) {BUFFERS[kind]} transformer<"[value]">(b, out) }}'
@@ -32,7 +33,8 @@ def case() -> Verdict:
             if kind == "jobs":
                 ticket = c.take("c/work", "worker", seq).check().value["ticket"]
                 c.put("c/result", "worker", seq, {"ticket": ticket, "value": seq}).check()
-            c.take("c/out", "yard", seq).check()
+            if seq > 1 or not chosen.backlog:
+                c.take("c/out", "yard", seq - chosen.backlog).check()
             if seq % 3 == 0:
                 change = c.try_deploy("c", second.replace("[value]", "[value, 2]"), "--yes")
                 say(change.text)

@@ -2,8 +2,8 @@
 """A change is refused only if held items "could end as in neither connector" (docs/operations.md, Where held items go).
 
 Two orders and their prices wait between a fork and its join, and a second put port is added before the fork. With --way
-leave that port is removed. With --way credits it is added before a queue that credits limit. The change must be
-accepted, as by 0.4.0, and the items must come. With --control nothing is held at the change.
+leave that port is removed. With --way credits it is added before a queue that credits limit, and with --way window it
+is removed there. The change must be accepted, and the items must come. With --control nothing is held at the change.
 """
 
 from harness.cluster import Cluster, Verdict, options, run, say
@@ -15,11 +15,11 @@ CREDITS = "fifo<9>(all, b) sync(b, out) fifofull<0>(b, c) fifofull<0>(c, d) sync
 
 
 def case() -> Verdict:
-    chosen = options(way=("come", "leave", "credits"), control=False)
-    channels = CREDITS if chosen.way == "credits" else PAIRING
+    chosen = options(way=("come", "leave", "credits", "window"), control=False)
+    channels = CREDITS if chosen.way in ("credits", "window") else PAIRING
     before = f"(in, out) {{ sync(in, all) {channels} }}"
     after = f"(in, phone, out) {{ sync(in, all) sync(phone, all) {channels} }}"
-    if chosen.way == "leave":
+    if chosen.way in ("leave", "window"):
         before, after = after, before
     with Cluster(1, "512m") as c:
         c.deploy("orders", before, parts=PARTS)
@@ -30,7 +30,7 @@ def case() -> Verdict:
         for seq in (1, 2) if chosen.control else ():
             c.put("orders/in", "shop", seq, seq).check()
         came = c.drain("orders/out")[0]
-    due = [seq if chosen.way == "credits" else [seq, 10 * seq] for seq in (1, 2)]
+    due = [seq if channels == CREDITS else [seq, 10 * seq] for seq in (1, 2)]
     return change.code == 0 and came == due, f"the change ended with {change.code}, and {came} came"
 
 

@@ -4,7 +4,7 @@ go).
 
 --way gate: approvals queue for a `syncdrain`, and an audit of the approvals that are used is added. --way row: a
 subscriber is added between two fifos in a row, which hold three items. --way leave: it is removed there, with its queue
-empty. With --control the subscriber is at the output.
+empty. --way jobs: as row, with a `jobs` in place of its queue. With --control the subscriber is at the output.
 """
 
 from harness.cluster import Cluster, Verdict, options, run, say
@@ -14,10 +14,13 @@ ROW = "fifo<2>(in, middle) fifo<2>(middle, end) sync(end, out)"
 
 
 def case() -> Verdict:
-    chosen = options(way=("gate", "row", "leave"), control=False)
+    chosen = options(way=("gate", "row", "leave", "jobs"), control=False)
     ports, channels = ("in, order, out", GATE) if chosen.way == "gate" else ("in, out", ROW)
     before = f"({ports}) {{ {channels} }}"
-    after = f"({ports}, audit) {{ {channels} fifo<9>({'end' if chosen.control else 'middle'}, audit) }}"
+    tap = "end" if chosen.control else "middle"
+    after = f"({ports}, audit) {{ {channels} fifo<9>({tap}, audit) }}"
+    if chosen.way == "jobs":
+        after = f'({ports}, w, r, audit, f) {{ {channels} jobs<"", "1h", 3, 9>({tap}, w, r, audit, f) }}'
     if chosen.way == "leave":
         before, after = after, before
     with Cluster(1, "512m") as c:

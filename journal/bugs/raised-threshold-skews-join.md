@@ -8,7 +8,7 @@
 
 **Fix.** If anything on the other branches may have dropped or repeated a held item's copy, all of that must stay, with the channels before it.
 
-**Wrong guess.** The first try also refused a filter on a branch that had none. There every held item has its copy, as `InheritanceTest` knew. The oracle then showed that this does not hold before a `join`, where a copy may have left late.
+**Wrong guess.** The first try also refused a filter on a branch that had none. There every held item has its copy, as `InheritanceTest` knew. The oracle then showed that this does not hold before a `join`, where a copy may have left late. In 100,000 edits it also found a filter that was bypassed but stayed, and a branch that went altogether.
 
 **Cost.** This one edited expression needs `--keep`, even before a `join` whose keys never repeat. The check cannot know that of them.
 

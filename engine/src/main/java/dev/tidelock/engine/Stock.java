@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much one port, buffer or cell holds.
@@ -14,8 +15,24 @@ import dev.tidelock.model.Value;
  *     cell, a fingerprint of its content, which is 0 only if it is empty
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  * @param diskBytes what it has in chunks
+ * @param span null unless it is a keyed buffer that can tell. Release 0.4 leaves it out
  */
-public record Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure, long diskBytes) {
+public record Stock(
+        End.Kind kind,
+        String name,
+        long items,
+        long bytes,
+        long front,
+        boolean figure,
+        long diskBytes,
+        @Nullable Span span) {
+    /** The numbers that a keyed buffer's contents may have, from {@code oldest} to before {@code next}. A change carries them over. */
+    public record Span(long oldest, long next) {}
+
+    public Stock(End.Kind kind, String name, long items, long bytes, long front, boolean figure, long diskBytes) {
+        this(kind, name, items, bytes, front, figure, diskBytes, null);
+    }
+
     public Stock(End.Kind kind, String name, long items, long bytes, long front) {
         this(kind, name, items, bytes, front, false, 0);
     }

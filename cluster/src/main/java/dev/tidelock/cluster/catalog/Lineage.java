@@ -180,8 +180,8 @@ public record Lineage(
             rename.suspects().forEach((name, own) -> before.merge(name, own.past(), Lineage::ofLetter));
             rename.positions().forEach((name, own) -> before.merge(name, own.behind(), Lineage::ofLetter));
             pasts.clear();
-            before.forEach(
-                    (name, past) -> pasts.put(rename.heirs().getOrDefault(name, name), ofLetter(past, Set.of())));
+            before.forEach((name, past) ->
+                    pasts.merge(rename.heirs().getOrDefault(name, name), ofLetter(past, Set.of()), Lineage::ofLetter));
         }
         return pasts;
     }

@@ -110,31 +110,34 @@ final class CarryOver {
         kept.forEach(match -> matches.put(match.before(), match));
         Map<String, Set<EditKind>> pasts = present.pastsOfLetters();
         matches.forEach((holder, match) -> {
-            String name = holder.slots().getFirst().name();
             Holder heir = match.heir();
             Position position = isKept(holder) ? match.position().cleared() : match.position();
-            Lineage.Suspects own = present.suspectsIn(name);
             boolean barred = position.isPartway(Set.of()) || (!isKept(holder) && succession.lacksPartners(match));
-            heirs.put(
-                    name,
-                    heir == null || barred
-                            ? Lineage.GONE
-                            : heir.slots().getFirst().name());
-            heirs.remove(name, name);
-            Set<EditKind> past = Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of()));
-            if (heir != null && (barred || position.isPartway(past))) {
+            boolean someStay = barred;
+            for (Succession.Slot slot : holder.slots()) {
+                String name = slot.name();
+                Lineage.Suspects own = present.suspectsIn(name);
+                someStay |= position.isPartway(Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of())));
+                if (heir == null || barred) {
+                    heirs.put(name, Lineage.GONE);
+                    continue;
+                }
+                if (!heir.slots().equals(holder.slots())) {
+                    heirs.put(name, heir.slots().getFirst().name());
+                    heirs.remove(name, name);
+                }
+                positions.put(name, position);
+                suspects.put(name, own);
+            }
+            if (heir != null && someStay) {
                 notes.accept("any dead letters from %s%s could not be retried afterwards [--keep '%s']"
                         .formatted(
                                 name(holder),
                                 barred ? "" : " that may be older than an earlier change",
                                 holder.name()));
             }
-            if (heir != null && !barred) {
-                positions.put(name, position);
-                positions.remove(name, Position.APART);
-                suspects.put(name, own);
-            }
         });
+        positions.values().removeIf(Position.APART::equals);
         suspects.values().removeIf(own -> own.past().isEmpty());
         return heirs.isEmpty() && positions.isEmpty() && suspects.isEmpty()
                 ? Optional.empty()

@@ -21,6 +21,7 @@ import dev.tidelock.model.End;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -111,26 +112,53 @@ final class ItemHistories {
         for (Holder holder : whereabouts(marks)) {
             List<Stock> held = stocks.apply(holder);
             if (held.stream().anyMatch(stock -> (stock.kind() == End.Kind.CELL ? stock.front() : stock.items()) != 0)) {
-                Stock first = held.getFirst();
-                long all = first.kind() == End.Kind.CELL ? first.front() : first.front() + first.items();
-                long mark = marks.getOrDefault(holder.name(), all);
-                narrowed.put(holder.name(), beyond.contains(holder) || mark == WHATEVER_IT_HOLDS ? all : mark);
+                for (Stock stock : held) {
+                    long mark = beyond.contains(holder) || held.size() > 1
+                            ? WHATEVER_IT_HOLDS
+                            : markOf(holder, marks).orElseThrow();
+                    boolean vague = mark == WHATEVER_IT_HOLDS || (stock.span() != null && mark <= 0);
+                    narrowed.merge(stock.name(), vague ? markOfAll(stock) : mark, Math::max);
+                }
+                narrowed.merge(
+                        holder.name(),
+                        requireNonNull(narrowed.get(held.getFirst().name())),
+                        Math::max);
             }
         }
         return narrowed;
     }
 
+    private static OptionalLong markOf(Holder holder, Map<String, Long> marks) {
+        return holder.names().stream()
+                .filter(marks::containsKey)
+                .mapToLong(marks::get)
+                .max();
+    }
+
+    private static long markOfAll(Stock stock) {
+        Stock.Span span = stock.span();
+        return stock.kind() == End.Kind.CELL ? stock.front() : span == null ? stock.end() : span.next();
+    }
+
+    /** For a keyed buffer, 0 stands for a number that was not known. */
+    private static boolean mayHoldBelow(Stock stock, long number) {
+        Stock.Span span = stock.span();
+        return (span == null || number <= 0 ? stock.front() : span.oldest()) < number;
+    }
+
     /** The mark of what a holder began the deployment with, if a cell has what it had then. */
-    private static long inherited(Holder holder, Function<Holder, List<Stock>> stocks) {
-        return holder.kind() == End.Kind.CELL
-                ? stocks.apply(holder).stream().mapToLong(Stock::front).sum()
-                : 0;
+    private long inherited(Holder holder) {
+        return stocks.apply(holder).stream()
+                .filter(stock -> stock.kind() == End.Kind.CELL || stock.span() != null)
+                .mapToLong(ItemHistories::markOfAll)
+                .sum();
     }
 
     /** @param carried the matches whose items go to their heirs */
     Lineage next(List<Match> carried, List<String> stranded, List<Overrides.Letter> letters) {
         Table<EditKind, String, Long> marks = TreeBasedTable.create();
         Map<Holder, Long> counts = new HashMap<>();
+        Map<Holder, Long> ends = new HashMap<>();
         Set<String> readers = new TreeSet<>();
         for (Match match : carried) {
             Holder heir = requireNonNull(match.heir());
@@ -140,8 +168,10 @@ final class ItemHistories {
                             .mapToLong(Stock::items)
                             .sum(),
                     Long::sum);
+            long mark = inherited(match.before());
+            ends.put(heir, mark);
             Sets.union(pasts.get(match.before()), match.position().behind())
-                    .forEach(kind -> marks.put(kind, heir.name(), inherited(match.before(), stocks)));
+                    .forEach(kind -> heir.names().forEach(name -> marks.put(kind, name, mark)));
         }
         if (carried.stream().anyMatch(Match::sameTotal)) {
             readers.addAll(succession.lostReaders(lineage.formerReaders()));
@@ -155,20 +185,25 @@ final class ItemHistories {
             Holder heir = end == null ? null : heirs.getOrDefault(end, heirs.get(Buffer.nameAt(end)));
             if (heir != null) {
                 counts.merge(heir, 1L, Long::sum);
-                letter.past()
-                        .forEach(kind ->
-                                marks.put(kind, heir.name(), heir.kind() == End.Kind.CELL ? WHATEVER_IT_HOLDS : 0));
+                ends.merge(heir, 1L, (known, _) -> known == 0 ? 0 : known + 1);
+                long mark = heir.kind() == End.Kind.CELL ? WHATEVER_IT_HOLDS : 0;
+                letter.past().forEach(kind -> heir.names().forEach(name -> marks.put(kind, name, mark)));
             }
         }
         return Lineage.of(
                 stranded,
                 Maps.transformValues(marks.rowMap(), TreeMap::new),
                 List.copyOf(readers),
-                marks.isEmpty() ? Map.of() : suspects(marks, counts));
+                marks.isEmpty() ? Map.of() : suspects(marks, counts, ends));
     }
 
-    /** Where marked items can get to. In a row of queues they come first, and the items that a fifo starts with count up to 0. */
-    private Map<String, Lineage.Suspects> suspects(Table<EditKind, String, Long> marks, Map<Holder, Long> counts) {
+    /**
+     * Where marked items can get to. In a row of queues they come first, and the items that a fifo starts with count up to 0.
+     *
+     * @param ends up to where they count in a delay, or 0 if that is not known
+     */
+    private Map<String, Lineage.Suspects> suspects(
+            Table<EditKind, String, Long> marks, Map<Holder, Long> counts, Map<Holder, Long> ends) {
         SetMultimap<Holder, EditKind> reached = HashMultimap.create();
         for (EditKind kind : marks.rowKeySet()) {
             Predicate<Holder> marked = holder -> marks.contains(kind, holder.name());
@@ -180,10 +215,12 @@ final class ItemHistories {
         Map<String, Lineage.Suspects> suspects = new TreeMap<>();
         reached.asMap().forEach((holder, kinds) -> {
             Long backlog = backlogs.get(holder);
-            long until = backlog == null
-                    ? Lineage.Suspects.FOR_EVER
-                    : backlog + (holder.slots().size() > 1 ? count.applyAsLong(holder) : 0);
-            suspects.put(holder.slots().getFirst().name(), new Lineage.Suspects(Sets.immutableEnumSet(kinds), until));
+            Long end = succession.isKeyedHeir(holder) ? ends.get(holder) : null;
+            long own = end != null ? end : holder.slots().size() > 1 ? count.applyAsLong(holder) : 0;
+            long until = backlog == null || (end != null && end == 0) ? Lineage.Suspects.FOR_EVER : backlog + own;
+            holder.slots()
+                    .forEach(slot ->
+                            suspects.put(slot.name(), new Lineage.Suspects(Sets.immutableEnumSet(kinds), until)));
         });
         return suspects;
     }
@@ -192,8 +229,8 @@ final class ItemHistories {
     private Set<Holder> whereabouts(Map<String, Long> marks) {
         Set<Holder> holders = beyond(marks);
         for (Match match : succession.matches()) {
-            Long mark = marks.get(match.before().name());
-            if (mark != null && mayStillHold(match.before(), mark)) {
+            OptionalLong mark = markOf(match.before(), marks);
+            if (mark.isPresent() && mayStillHold(match.before(), mark.getAsLong())) {
                 holders.add(match.before());
             }
         }
@@ -204,7 +241,7 @@ final class ItemHistories {
     private boolean hasOnlyLaterItems(Holder holder) {
         long until = lineage.suspectsIn(holder.slots().getFirst().name()).until();
         return holder.kind() == End.Kind.POP
-                && stocks.apply(holder).stream().limit(1).anyMatch(stock -> stock.front() >= until);
+                && stocks.apply(holder).stream().limit(1).anyMatch(stock -> !mayHoldBelow(stock, until));
     }
 
     private Set<Holder> beyond(Map<String, Long> marks) {
@@ -215,7 +252,7 @@ final class ItemHistories {
         return holder.slots().size() > 1
                 || mark == WHATEVER_IT_HOLDS
                 || stocks.apply(holder).stream()
-                        .anyMatch(
-                                stock -> holder.kind() == End.Kind.CELL ? stock.front() == mark : stock.front() < mark);
+                        .anyMatch(stock ->
+                                holder.kind() == End.Kind.CELL ? stock.front() == mark : mayHoldBelow(stock, mark));
     }
 }

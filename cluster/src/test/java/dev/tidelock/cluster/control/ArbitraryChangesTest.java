@@ -13,19 +13,19 @@ class ArbitraryChangesTest {
 
     @Test
     void everyHeldItemEndsAsOneOfItsConnectorsWouldEndIt() {
-        judge(Sketch::aroundQueue, EDITS / 4);
+        judge(Sketch::aroundQueue, 0, EDITS / 4);
     }
 
     @Test
     void alsoWhereItWaitsForAPartner() {
-        judge(Sketch::aroundMeeting, EDITS / 5);
+        judge(Sketch::aroundMeeting, 3, EDITS / 5);
     }
 
-    private void judge(Function<Random, Sketch> first, int leastCarried) {
+    private void judge(Function<Random, Sketch> first, int morePlaces, int leastCarried) {
         int carried = 0;
         int retried = 0;
         for (int seed = 0; seed < EDITS / Ordeal.EDITS; seed++) {
-            var ordeal = new Ordeal(seed, first);
+            var ordeal = new Ordeal(seed, first, morePlaces);
             assertThat(ordeal.unexplained()).as("seed %d: %s", seed, ordeal).isEmpty();
             carried += ordeal.carried;
             retried += ordeal.retried;

@@ -29,7 +29,10 @@ final class Ordeal {
     static final int EDITS = 4;
 
     private static final int STEPS_TO_REST = 60;
-    private static final int MOST_WITNESSES = 1000;
+    private static final int USUAL_WITNESSES = 1000;
+
+    /** Some fates are rare, such as six laps of a loop. */
+    private static final int MOST_WITNESSES = 30_000;
 
     /** @param era the first connector that it, or an item that it found there, was put to */
     private record Item(char name, int kind, String port, int era) {
@@ -49,7 +52,9 @@ final class Ordeal {
     private final Random random;
     private final StringBuilder story = new StringBuilder();
     private final Career career;
+    private final int morePlaces;
     private final List<Reenactment> eras = new ArrayList<>();
+    private final List<Reenactment> roomyEras = new ArrayList<>();
     private final List<Item> items = new ArrayList<>();
     private final Set<Character> judged = new TreeSet<>();
     private final Set<Reenactment> heard = new HashSet<>();
@@ -62,7 +67,11 @@ final class Ordeal {
     /** The era of that witness. */
     private int witnessEra;
 
-    Ordeal(long seed, Function<Random, Sketch> first) {
+    private Set<Meeting> witnessed = Set.of();
+
+    /** @param morePlaces for each fifo of the later witnesses, where full lanes often jam what a larger buffer sets free */
+    Ordeal(long seed, Function<Random, Sketch> first, int morePlaces) {
+        this.morePlaces = morePlaces;
         random = new Random(Long.hashCode(seed * 0x9E3779B97F4A7C15L));
         Sketch sketch = first.apply(random);
         career = new Career(Bequest.define(sketch.connector()), random);
@@ -93,17 +102,20 @@ final class Ordeal {
         List<Sighting> seen = sightings(career.taken());
         items.stream().filter(item -> judged.contains(item.name)).forEach(item -> claim(item, seen, rests));
         career.meetings().forEach(this::claim);
-        for (int tries = 0; tries < MOST_WITNESSES && !claims.isEmpty(); tries++) {
+        for (int tries = 0; tries < (isJammed() ? USUAL_WITNESSES : MOST_WITNESSES) && !claims.isEmpty(); tries++) {
             hearWitnesses(tries);
         }
     }
 
     /** What no witness showed. A connector that lets no item through at all has no witnesses. */
     Set<String> unexplained() {
-        boolean jammed = eras.stream()
+        return isJammed() ? Set.of() : claims.keySet();
+    }
+
+    private boolean isJammed() {
+        return eras.stream()
                 .anyMatch(
                         era -> !era.ports(Operation.PUT).isEmpty() && heard.contains(era) && !delivering.contains(era));
-        return jammed ? Set.of() : claims.keySet();
     }
 
     @Override
@@ -113,6 +125,7 @@ final class Ordeal {
 
     private void begin(Sketch sketch) {
         eras.add(new Reenactment(career.running().connector(), random));
+        roomyEras.add(new Reenactment(career.running().connector(), random, morePlaces));
         story.append("\n").append(sketch);
     }
 
@@ -205,9 +218,7 @@ final class Ordeal {
                 .filter(item -> item.name == meeting.first() || item.name == meeting.second())
                 .toList();
         if (retried == 0 && partners.stream().anyMatch(item -> judged.contains(item.name))) {
-            claims.put(
-                    meeting.toString(),
-                    new Claim(partners, _ -> eras.get(witnessEra).meetings.contains(meeting)));
+            claims.put(meeting.toString(), new Claim(partners, _ -> witnessed.contains(meeting)));
         }
     }
 
@@ -231,7 +242,7 @@ final class Ordeal {
     private void hearWitnesses(int tries) {
         List<Item> needed = List.copyOf(claims.values()).get(tries % claims.size()).items;
         for (int era = needed.getFirst().era; era < eras.size() && !claims.isEmpty(); era++) {
-            Reenactment witness = eras.get(era);
+            Reenactment witness = (morePlaces > 0 && tries >= USUAL_WITNESSES / 2 ? roomyEras : eras).get(era);
             cast = new ArrayList<>(items);
             if (tries > 2 && random.nextBoolean()) {
                 cast.removeIf(item -> !needed.contains(item) && random.nextBoolean());
@@ -245,6 +256,7 @@ final class Ordeal {
                 delivering.add(witness);
             }
             witnessEra = era;
+            witnessed = witness.meetings;
             claims.values()
                     .removeIf(claim -> claim.items.getFirst().era <= witnessEra
                             && cast.containsAll(claim.items)

@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No held item or dead letter may pass one part of a change as it was, and another as it will be. */
 class PartwayItemsTest {
@@ -129,6 +132,90 @@ class PartwayItemsTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (in, out) { filter<"value > 1">(in, x) FORK } | (in, out) { filter<"value > 2">(in, x) FORK }
+            (in, n, out) { sync(in, x) sync(n, x) FORK } | (in, out) { sync(in, x) FORK }
+            (in, out) { sync(in, x) WINDOW } | (in, n, out) { sync(in, x) sync(n, x) WINDOW }
+            """)
+    void whatFeedsAForkMayChange(String before, String after) {
+        UnaryOperator<String> main = body -> "main"
+                + body.replace("FORK", "fifo<9>(x, y) " + SCALE + "(x, p) fifo<8>(p, q) binop<\"a + b\">(y, q, out)")
+                        .replace("WINDOW", "fifo<9>(x, y) sync(y, out) fifofull<0>(y, c) syncdrain(c, x)");
+
+        assertThat(Bequest.of(main.apply(before), main.apply(after), "x->y").places())
+                .containsOnlyKeys("x->y");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sync(m, tap)", "fifo<9>(m, tap)", "filter<\"value.big\">(m, t) fifo<9>(t, tap)"})
+    void aSubscriberComesAndGoesBetweenTwoFifos(String subscriber) {
+        String row = "main(in, out%s) { fifo1(in, m) fifo1(m, out) %s }";
+        String plain = row.formatted("", "");
+        String tapped = row.formatted(", tap", subscriber);
+
+        Bequest comes = new Bequest(
+                Bequest.define(plain),
+                name -> name.equals("in->out") ? List.of("1", "2") : List.of(),
+                Bequest.define(tapped));
+        Bequest goes = Bequest.of(tapped, plain, "in->m", "m->out");
+
+        assertThat(comes.places()).containsOnly(entry("1", "m->out"), entry("2", "in->m"));
+        assertThat(goes.inheritance.losses()).isEmpty();
+        assertThat(goes.contents).containsEntry("in->out", List.of("m->out", "in->m"));
+    }
+
+    /** Such an item missed the new subscriber, or reached the lost one, which a filter must not make up for. */
+    @ParameterizedTest
+    @CsvSource({"in->y, m->y, true", "in->m, in->y, false", "m->y, in->y, false"})
+    void theNextChangeStillKnowsThat(String first, String second, boolean comes) {
+        Bequest regrouped = Bequest.of(tappedRow(!comes, "a"), tappedRow(comes, "a"), first);
+        Bequest edited = regrouped.then(
+                name -> name.equals(second) ? List.of(first) : List.of(), Bequest.define(tappedRow(comes, "b")));
+
+        assertThat(regrouped.places()).containsOnly(entry(first, second));
+        assertThat(edited.inheritance.losses()).singleElement().asString().contains("from before a change");
+    }
+
+    @Test
+    void andTheLettersOfBothFifosGoBack() {
+        Lineage lineage = withLetters(tappedRow(true, "a"), tappedRow(false, "a"))
+                .inheritance
+                .lineage();
+
+        assertThat(List.of("in->m", "m->y"))
+                .allSatisfy(end -> assertThat(lineage.wayBack(end, 1, null, 2))
+                        .map(Lineage.WayBack::end)
+                        .contains("in->y"));
+    }
+
+    /** The first edit finds the numbers 5 and 6 there, unless a server of 0.4 does not tell. Then a refusal learns them. */
+    @ParameterizedTest
+    @CsvSource({"true, 6, 1", "true, 7, 0", "false, 6, 1", "false, 7, 0"})
+    void aKeyedBufferStopsAnEditOnlyWhileItMayHaveOlderItems(boolean told, long oldest, int losses) {
+        Stock.Span inherited = new Stock.Span(5, 7);
+        Layout running = Layouts.of(1, "", delayed("sync", "a"))
+                .withLineage(beforeDelay(told ? inherited : null).lineage());
+        if (!told) {
+            assertThat(behindDelay(running, inherited).losses()).hasSize(1);
+            running = behindDelay(running, inherited).refused(running);
+        }
+
+        assertThat(behindDelay(running, new Stock.Span(oldest, oldest + 2)).losses())
+                .hasSize(losses);
+        assertThat(behindDelay(running, null).losses()).hasSize(1);
+    }
+
+    @Test
+    void onlyTheLettersOfADelaysOlderItemsHaveAPast() {
+        Lineage lineage = beforeDelay(new Stock.Span(5, 7)).lineage();
+        var older = new Lineage.WayBack("x->y", Set.of(EditKind.OTHER));
+
+        assertThat(lineage.wayBack("x->y", 1, 6L, 1)).contains(older);
+        assertThat(lineage.wayBack("x->y", 1, 7L, 1)).contains(new Lineage.WayBack("x->y", Set.of()));
+        assertThat(beforeDelay(null).lineage().wayBack("x->y", 1, 7L, 1)).contains(older);
+    }
+
     @Test
     void creditsThatWereUsedUpInAnotherWayStartAfresh() {
         String window = "main(in, out) { fifo1(in, x) fifo1(x, y) sync(y, out) fifofull<0>(y, c) %s(x, c) }";
@@ -156,6 +243,8 @@ class PartwayItemsTest {
             0 | x->a | (in, out, late) { sync(in, x) fifo1(x, a) sync(x, b) JOIN } | (in, n, out, late) { sync(in, x) sync(n, x) fifo1(x, a) sync(x, b) JOIN }
             1 | in->a | (in, p, out, late) { fifo1(in, a) transformer<"1">(in, f) filter<"value">(f, b) sync(p, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"2">(in, f) filter<"value">(f, b) JOIN }
             1 | in->a | (in, out, late) { fifo1(in, a) filter<"value < 1">(in, b) JOIN } | (in, out, late) { fifo1(in, a) filter<"value < 2">(in, b) JOIN }
+            1 | in->a | (in, out, late) { fifo1(in, a) filter<"value">(in, b) JOIN } | (in, out, late) { fifo1(in, a) sync(in, b) filter<"value">(unfed, b) JOIN }
+            1 | a->out | (a, p, out, late) { filter<"value">(a, b) sync(p, b) JOIN } | (a, out, late) { JOIN }
             1 | a->out | (a, out, late) { filter<"value">(a, b) JOIN } | (a, out, late) { sync(a, b) JOIN }
             1 | in->a | (in, o) { fifo1(in, a) fifo1(in, f) lossy(f, b) syncdrain(a, b) sync(a, o) } | (in, o) { fifo1(in, a) fifo1(in, f) sync(f, b) syncdrain(a, b) sync(a, o) }
             1 | in->a | (in, out, late) { fifo1(in, a) transformer<"1">(in, f) filter<"value">(f, b) JOIN } | (in, out, late) { fifo1(in, a) transformer<"2">(in, f) filter<"value">(f, b) JOIN }
@@ -344,6 +433,28 @@ class PartwayItemsTest {
         assertThat(jobs.plan().parts())
                 .allSatisfy(part ->
                         assertThat(inheritance.consignments(part.shard())).hasSizeLessThan(5));
+    }
+
+    private static String tappedRow(boolean tapped, String field) {
+        return "main(in, out%s fifo1(in, m) fifo1(m, y) filter<\"value.%s\">(y, out) }"
+                .formatted(tapped ? ", tap) { fifo<9>(m, tap)" : ") {", field);
+    }
+
+    private static Definition delayed(String first, String field) {
+        return Bequest.define(ROW.replace("fifo<9>", "delay<\"1s\", 9>").formatted(first, "sync", field));
+    }
+
+    private static Inheritance beforeDelay(Stock.@Nullable Span span) {
+        Definition first = delayed(SCALE, "a");
+        return new Inheritance(twoDelayed(span), Layouts.of(0, "", first), first, delayed("sync", "a"));
+    }
+
+    private static Inheritance behindDelay(Layout running, Stock.@Nullable Span span) {
+        return new Inheritance(twoDelayed(span), running, delayed("sync", "a"), delayed("sync", "b"));
+    }
+
+    private static List<Inheritance.Found> twoDelayed(Stock.@Nullable Span span) {
+        return List.of(new Inheritance.Found(0, new Stock(End.Kind.POP, "x->y", 2, 0, -2, false, 0, span)));
     }
 
     private static Bequest withLetters(String before, String after) {

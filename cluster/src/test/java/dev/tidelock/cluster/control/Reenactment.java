@@ -59,14 +59,18 @@ final class Reenactment {
     private State state;
 
     Reenactment(Connector connector, Random random) {
-        this.connector = asPlanned(connector);
+        this(connector, random, 0);
+    }
+
+    Reenactment(Connector connector, Random random, int morePlaces) {
+        this.connector = asPlanned(connector, morePlaces);
         this.reference = new Reference(this.connector);
         this.random = random;
         this.state = reference.initial();
     }
 
     /** Fifos in a row are one. Behind each delay, its seconds are added to the {@link Sighting traces}. */
-    private Connector asPlanned(Connector written) {
+    private Connector asPlanned(Connector written, int morePlaces) {
         Wiring wiring = new Wiring(written);
         StateNames names = new StateNames(wiring);
         List<String> nodes = new ArrayList<>(written.nodes());
@@ -75,7 +79,7 @@ final class Reenactment {
         others.removeIf(Wiring::isBuffer);
         for (Chains.Chain chain : Chains.beginningAt(wiring, _ -> false).all()) {
             buffers.add(names.buffer(chain.from(), chain.to()));
-            var fifo = new Primitive.Fifo(chain.capacity(), chain.initial());
+            var fifo = new Primitive.Fifo(chain.capacity() + morePlaces, chain.initial());
             channels.add(new Channel(fifo, List.of(chain.from()), List.of(chain.to()), ""));
         }
         for (Channel keyed : wiring.keyedBuffers()) {

@@ -11,6 +11,9 @@ public enum EditKind {
     /** A branch that led only to take ports that are gone. */
     LOST_READER,
 
+    /** The only such branch, with an expression ahead that could have stopped the item for all its readers. */
+    LOST_CHECK,
+
     /** More time or tries. An item that has them still ahead gets what either connector promises. */
     LONGER_WAIT,
 
@@ -26,14 +29,14 @@ public enum EditKind {
     boolean allows(EditKind ahead) {
         return switch (this) {
             case NEW_READER, NEW_CHECK -> ahead == NEW_READER;
-            case LOST_READER -> ahead == LOST_READER;
+            case LOST_READER -> ahead == LOST_READER || ahead == LOST_CHECK;
             case LONGER_WAIT -> ahead == FORM || ahead == LOST_READER;
-            case SHORTER_WAIT, FORM, OTHER -> false;
+            case LOST_CHECK, SHORTER_WAIT, FORM, OTHER -> false;
         };
     }
 
     /** The same for a later change. An item that has passed only a lost reader ends as in the newest connector at all that stay. */
     boolean allowsLater(EditKind ahead) {
-        return allows(ahead) || (this == LOST_READER && (ahead == FORM || ahead == SHORTER_WAIT));
+        return this == LOST_READER ? ahead == LOST_READER || ahead == FORM || ahead == SHORTER_WAIT : allows(ahead);
     }
 }

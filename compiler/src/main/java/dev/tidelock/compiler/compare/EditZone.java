@@ -42,6 +42,9 @@ final class EditZone {
     /** Of all the edit but the readers that come and go. */
     private final Spread core;
 
+    /** The same without the new writers too. Up to the change, it is as if they had been there, and had put nothing. */
+    private final Spread past;
+
     EditZone(Holders old, Holders next, Pairing pairing) {
         this.old = old;
         this.next = next;
@@ -50,7 +53,7 @@ final class EditZone {
         oldStations = old.stations(Hashes.of("old"));
         newStations = next.stations(Hashes.of("new"));
         known = new HashSet<>(oldStations.values());
-        Set<Long> writers = old.putPorts.stream().map(graph::label).collect(Collectors.toSet());
+        Set<Long> writers = Reunions.writersThatCount(old, next);
         oldReunions = new Reunions(old, writers);
         newReunions = new Reunions(next, writers);
         pairStations();
@@ -58,17 +61,22 @@ final class EditZone {
         findReadersOfEdit();
         BitSet lost = onlyForOwnReaders(old, oldStations, new HashSet<>(newStations.values()));
         BitSet gained = onlyForOwnReaders(next, newStations, known);
-        core = new Spread(
-                new Hops(old, oldStations, lost, graph::label),
-                new Hops(next, newStations, gained, next.graph::label),
-                rewritten);
-        note(core, EditKind.OTHER, EditKind.FORM);
+        Hops written = new Hops(old, oldStations, lost, graph::label);
+        core = new Spread(written, new Hops(next, newStations, gained, next.graph::label), rewritten);
+        BitSet idle = onlyFromNewWriters();
+        boolean sameWriters = idle.isEmpty();
+        idle.or(gained);
+        past = sameWriters
+                ? core
+                : new Spread(written, new Hops(next, newStations, idle, next.graph::label), rewritten);
+        add(behind, EditKind.OTHER, past.behind);
+        noteAhead(core, EditKind.FORM);
         if (core.ahead.isEmpty() && core.beforePartners.isEmpty() && lost.isEmpty() && gained.isEmpty()) {
             return;
         }
         Hops before = new Hops(old, oldStations, lost, old::routingLabel);
         Hops after = new Hops(next, newStations, gained, next::routingLabel);
-        note(new Spread(before, after, rewritten), EditKind.OTHER, EditKind.OTHER);
+        noteAhead(new Spread(before, after, rewritten), EditKind.OTHER);
         if (!gained.isEmpty()) {
             note(
                     new Spread(before, new Hops(next, newStations, new BitSet(), next::routingLabel), Set.of()),
@@ -76,15 +84,21 @@ final class EditZone {
                     EditKind.NEW_READER);
         }
         if (!lost.isEmpty()) {
+            boolean alone = old.readers.values().stream().filter(lost::get).count() == 1;
+            EditKind check = alone ? EditKind.LOST_CHECK : EditKind.OTHER;
             note(
                     new Spread(new Hops(old, oldStations, new BitSet(), old::routingLabel), after, Set.of()),
                     EditKind.LOST_READER,
-                    canStopOthers(old, oldStations, lost) ? EditKind.OTHER : EditKind.LOST_READER);
+                    canStopOthers(old, oldStations, lost) ? check : EditKind.LOST_READER);
         }
     }
 
     private void note(Spread spread, EditKind ifBehind, EditKind ifAhead) {
         add(behind, ifBehind, spread.behind);
+        noteAhead(spread, ifAhead);
+    }
+
+    private void noteAhead(Spread spread, EditKind ifAhead) {
         add(ahead, ifAhead, spread.ahead);
         add(beforePartners, ifAhead, spread.beforePartners);
     }
@@ -171,7 +185,7 @@ final class EditZone {
     }
 
     boolean isLeftOtherwise(Profile profile) {
-        return core.isLeftOtherwise(profile.vertex());
+        return past.isLeftOtherwise(profile.vertex());
     }
 
     /** Whether it is a total that means the same as before at each port that stays. Other ports may come and go. */
@@ -204,6 +218,22 @@ final class EditZone {
                 .boxed()
                 .toList();
         branches.andNot(holders.graph.reach(others, Direction.UP));
+        return branches;
+    }
+
+    /** What nothing feeds but put ports which the old connector lacks. */
+    private BitSet onlyFromNewWriters() {
+        BitSet branches = next.graph.reach(
+                next.putPorts.stream()
+                        .filter(port -> !known.contains(newStations.get(port)))
+                        .toList(),
+                Direction.DOWN);
+        List<Integer> others = IntStream.range(0, next.graph.size())
+                .filter(vertex ->
+                        !branches.get(vertex) || known.contains(newStations.get(vertex)) || next.mayGiveUnfed(vertex))
+                .boxed()
+                .toList();
+        branches.andNot(next.graph.reach(others, Direction.DOWN));
         return branches;
     }
 

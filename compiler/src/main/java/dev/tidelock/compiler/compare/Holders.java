@@ -89,6 +89,7 @@ final class Holders {
     private final List<Found> found = new ArrayList<>();
     private final Map<Primitive, Long> labels = new HashMap<>();
     private final BitSet prefilled = new BitSet();
+    private final BitSet withRules = new BitSet();
     private final BitSet transformers = new BitSet();
 
     private final ValueFlow values = new ValueFlow();
@@ -159,6 +160,10 @@ final class Holders {
                 && !beforeExpressions.get(profile.vertex());
     }
 
+    boolean mayGiveUnfed(int vertex) {
+        return prefilled.get(vertex) || withRules.get(vertex);
+    }
+
     boolean isKeyed(int vertex) {
         return keyedBuffers.containsKey(vertex);
     }
@@ -193,9 +198,7 @@ final class Holders {
                     feeders[vertex] = own == null ? feeder : vertex;
                     if (own != null && backlog != null && own.isQueue()) {
                         passing.put(vertex, backlog + counts.applyAsLong(own.holder()));
-                        if (own.keyed() == null) {
-                            backlogs.put(own.holder(), backlog);
-                        }
+                        backlogs.put(own.holder(), backlog);
                     }
                 });
         return backlogs;
@@ -348,6 +351,7 @@ final class Holders {
         shifters.set(vertex, primitive instanceof Primitive.Lossy);
         spouts.set(vertex, channel.inputs().isEmpty());
         if (primitive instanceof Primitive.Rules rules) {
+            withRules.set(vertex);
             if (rules.rules().size() > 1) {
                 channel.outputs().forEach(shifters::set);
             }

@@ -1,10 +1,13 @@
 package dev.tidelock.compiler.compare;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tidelock.compiler.compare.FlowGraph.Direction;
 import dev.tidelock.compiler.compare.FlowGraph.Edge;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +41,12 @@ final class Hops {
     private final Set<Long> arrivals = new HashSet<>();
     private final Set<Long> departures = new HashSet<>();
 
+    /** By each fork outside loops, beyond which no other way comes in within the hop, a digest of what lies there. */
+    private final Map<Integer, Long> fans = new HashMap<>();
+
     /**
      * @param stations by vertex, a number that only its counterpart in the other connector shares
-     * @param omitted the vertices to which no hop is to lead
+     * @param omitted the vertices that are to be in no hop
      */
     Hops(Holders holders, Map<Integer, Long> stations, BitSet omitted, IntToLongFunction labels) {
         this.holders = holders;
@@ -64,6 +70,31 @@ final class Hops {
                 .forEach(combiner ->
                         holders.graph.edges(combiner, Direction.UP).forEach(input -> arrivals.add(waysIn[input.to()])));
         exits.forEach(exit -> departures.add(waysAlone[exit.vertex()]));
+        if (!holders.combiners.isEmpty()) {
+            findFans();
+        }
+    }
+
+    private void findFans() {
+        BitSet beforeMerges = cut.beyond(
+                IntStream.range(0, cut.size())
+                        .filter(vertex -> cut.edges(vertex, Direction.UP).size() > 1 || ways.isInLoop(vertex))
+                        .boxed()
+                        .toList(),
+                Direction.UP);
+        copiers()
+                .filter(vertex -> cut.label(vertex) == FlowGraph.PLAIN
+                        && !beforeMerges.get(vertex)
+                        && !holders.ways.isInLoop(vertex))
+                .forEach(fork -> fans.put(fork, waysOut[fork]));
+    }
+
+    /** By vertex, the first fork that alone feeds it, and from which on the hop is the same in the other connector. */
+    int[] intactForks(Hops other) {
+        Set<Long> theirs = Set.copyOf(other.fans.values());
+        Set<Integer> intact = Maps.filterValues(fans, theirs::contains).keySet();
+        BitSet later = cut.beyond(intact, Direction.DOWN);
+        return ways.sole(Direction.UP, vertex -> intact.contains(vertex) && !later.get(vertex) ? vertex : Ways.NONE);
     }
 
     /** The exits from which an item's next step differs in the other connector. */
@@ -163,7 +194,7 @@ final class Hops {
     private void cutApart(FlowGraph graph, BitSet omitted, IntToLongFunction labels) {
         IntStream.range(0, graph.size()).mapToLong(labels).forEach(cut::add);
         for (int vertex = omitted.nextClearBit(0); vertex < graph.size(); vertex = omitted.nextClearBit(vertex + 1)) {
-            for (Edge edge : graph.edges(vertex, Direction.UP)) {
+            for (Edge edge : Iterables.filter(graph.edges(vertex, Direction.UP), input -> !omitted.get(input.to()))) {
                 cut.connect(
                         door(edge.to(), edge.role(), vertex, exits, "exit"),
                         door(vertex, edge.role(), edge.to(), entrances, "entrance"),

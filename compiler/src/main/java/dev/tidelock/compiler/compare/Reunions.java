@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the holders that lie between a fork and its join, and what decides which partners come there. */
@@ -30,18 +31,40 @@ final class Reunions {
         beforeMeetings = graph.reach(holders.combiners.stream().boxed().toList(), Direction.UP);
         Set<Integer> putPorts = Set.copyOf(holders.putPorts);
         channels = digestsOf(vertex -> !putPorts.contains(vertex));
-        sortersAhead = atMeetingsAhead(holders.ways.digests(Direction.UP, this::sorter));
-        feedersAhead = atMeetingsAhead(digestsOf(vertex -> writers.contains(graph.label(vertex))));
+        long[] feeders = digestsOf(vertex -> writers.contains(graph.label(vertex)));
+        feedersAhead = atMeetingsAhead(feeders);
+        sortersAhead = atMeetingsAhead(holders.ways.digests(
+                Direction.UP,
+                vertex -> holders.shifters.get(vertex) ? Hashes.of(sorter(vertex), feeders[vertex]) : FlowGraph.PLAIN));
     }
 
-    /** Whether the heir's items must meet copies of themselves, at meetings that were fed otherwise for its forebear. */
+    /** The old put ports, but for those that go and reached all meetings in the same ways as one that stays. */
+    static Set<Long> writersThatCount(Holders old, Holders next) {
+        FlowGraph graph = old.graph;
+        BitSet inputs = new BitSet();
+        old.combiners.stream()
+                .forEach(meeting -> graph.edges(meeting, Direction.UP).forEach(input -> inputs.set(input.to())));
+        long[] fed =
+                old.ways.digests(Direction.DOWN, vertex -> inputs.get(vertex) ? Hashes.of(1, vertex) : FlowGraph.PLAIN);
+        Set<Long> staying = next.putPorts.stream().map(next.graph::label).collect(Collectors.toSet());
+        Set<Long> stillFed = old.putPorts.stream()
+                .filter(port -> staying.contains(graph.label(port)))
+                .map(port -> fed[port])
+                .collect(Collectors.toSet());
+        return old.putPorts.stream()
+                .filter(port -> staying.contains(graph.label(port)) || !stillFed.contains(fed[port]))
+                .map(graph::label)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether the items meet copies of themselves in either connector, at meetings that are fed otherwise in the other. */
     boolean differ(Profile heir, Reunions old, Profile forebear) {
         int now = heir.vertex();
         int before = forebear.vertex();
         boolean otherFeeders = feedersAhead[now] != old.feedersAhead[before];
         return beforeMeetings.get(now)
                 && (otherFeeders || sortersAhead[now] != old.sortersAhead[before])
-                && hasWayRound(now)
+                && (hasWayRound(now) || old.hasWayRound(before))
                 && (otherFeeders || !keepsSorters(now, old.sortersOfCopies(before)));
     }
 

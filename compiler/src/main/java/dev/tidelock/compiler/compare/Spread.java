@@ -108,7 +108,12 @@ final class Spread {
     private void findMeetings() {
         List<Integer> meetings = before.meetings().boxed().toList();
         SetMultimap<Integer, Integer> editedInputs = HashMultimap.create();
-        before.editedEntrances(after).forEach(entrance -> editedInputs.put(entrance.station(), entrance.node()));
+        // An edit before a fork is one edit, however many stations the copies enter.
+        int[] forks = before.intactForks(after);
+        for (Door entrance : before.editedEntrances(after)) {
+            int fork = forks[entrance.vertex()];
+            editedInputs.put(fork < 0 ? entrance.station() : fork, fork < 0 ? entrance.node() : fork);
+        }
         meetings.forEach(meeting -> graph.edges(meeting, Direction.UP).stream()
                 .filter(input -> before.isReachedOtherwise(input.to(), after))
                 .forEach(input -> editedInputs.put(meeting, input.to())));

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,13 @@ public final class Succession {
 
         public boolean hasSlotIn(Set<String> names) {
             return slots.stream().anyMatch(slot -> names.contains(slot.name()));
+        }
+
+        /** Its own and its slots'. Another change may group those otherwise, since it has other {@link Taps}. */
+        public List<String> names() {
+            return Stream.concat(Stream.of(name), slots.stream().map(Slot::name))
+                    .distinct()
+                    .toList();
         }
 
         public boolean isNamed(String other) {
@@ -107,14 +115,16 @@ public final class Succession {
     /** The old holders whose items meet a ring of tokens. */
     private final Set<Holder> takingTurns;
 
+    private final Set<Holder> keyedHeirs;
+
     public Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
         this(before, oldPlan, after, newPlan, false);
     }
 
     private Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan, boolean early) {
         Set<String> commonPorts = Set.copyOf(Sets.intersection(portNames(before), portNames(after)));
-        old = new Holders(before, oldPlan, commonPorts, early);
-        next = new Holders(after, newPlan, commonPorts, early);
+        old = new Holders(early ? before : Taps.movedAside(before, commonPorts), oldPlan, commonPorts, early);
+        next = new Holders(early ? after : Taps.movedAside(after, commonPorts), newPlan, commonPorts, early);
         pairing = new Pairing(old.profiles, next.profiles);
         circuits = new DisjointSets(old.circuitLimit + next.circuitLimit);
         for (Profile profile : next.profiles) {
@@ -125,6 +135,9 @@ public final class Succession {
         }
         findReseeded();
         takingTurns = holders(old.steeredBy(_ -> true));
+        keyedHeirs = holders(next.profiles.stream()
+                .filter(profile -> profile.keyed() != null)
+                .toList());
         zone = new EditZone(old, next, pairing);
         Map<Long, String> ports = commonPorts.stream().collect(Collectors.toMap(Hashes::of, name -> name, (a, _) -> a));
         for (Profile profile : old.profiles) {
@@ -192,6 +205,10 @@ public final class Succession {
                 && next.countsOnly(heir);
     }
 
+    public boolean isKeyedHeir(Holder holder) {
+        return keyedHeirs.contains(holder);
+    }
+
     /** Whether the circuit starts with other tokens than before, so that keeping the old ones would be wrong. */
     public boolean isReseeded(int circuit) {
         return reseeded.get(circuit);
@@ -255,7 +272,7 @@ public final class Succession {
     }
 
     /**
-     * For the new fifos whose items all come in order through one row of queues, how many that row starts with.
+     * For the new fifos and delays whose items all come in order through one row of queues, how many that row starts with.
      *
      * @param counts how many items each new holder starts with
      */

@@ -19,6 +19,7 @@ import dev.tidelock.engine.store.Stage;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a part's ends hold, and describes it for the next deployment of the connector. */
@@ -83,7 +85,27 @@ public final class Stocks {
                 keyed.heapBytes(),
                 -keyed.held(),
                 false,
-                keyed.sum(Items::diskBytes));
+                keyed.sum(Items::diskBytes),
+                span(keyed));
+    }
+
+    /** A delay numbers its items as they leave. Jobs and groups have the ids of their rows, and none on their way in or out. */
+    private static Stock.@Nullable Span span(KeyedStore keyed) {
+        if (keyed.definition instanceof Primitive.Delay) {
+            return new Stock.Span(front(keyed.face()), front(keyed.face()) + keyed.held());
+        }
+        boolean jobs = keyed.definition instanceof Primitive.Jobs;
+        boolean unnumbered = IntStream.range(jobs ? 1 : 0, keyed.outer.size() - 1)
+                .anyMatch(end -> keyed.definition.counts(end)
+                        && keyed.outer.get(end).items().size() > 0);
+        if (unnumbered || keyed.rows().hasShelves()) {
+            return null;
+        }
+        // A job's row gets its place in the inlet as its id.
+        Items inlet = keyed.outer.getFirst().items();
+        long next = jobs ? inlet.end() : keyed.tally().cursor();
+        long first = keyed.rows().stream().mapToLong(row -> row.id).findFirst().orElse(next);
+        return new Stock.Span(Math.min(jobs ? inlet.start() : next, first), next);
     }
 
     /** All that the part holds now, its unfinished rounds included, for the same part on another shard. */
