@@ -8,10 +8,12 @@ import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,22 @@ public final class Diagnosis {
      *
      * @param fields all that the operands at fault are made from
      * @param missedLookUp whether a key was sought in vain, which a good key may be in a good table
+     * @param misshapen the fields that are themselves the operands at fault, if those have a wrong type or lack a field
      */
-    public record Finding(Set<Reads.Field> fields, boolean missedLookUp) {}
+    public record Finding(Set<Reads.Field> fields, boolean missedLookUp, Set<Reads.Field> misshapen) {
+        Finding(Reads.Field misshapen) {
+            this(Set.of(misshapen), false, Set.of(misshapen));
+        }
+    }
 
     private final Expression expression;
     private final Effort effort;
+
+    /** The macros that the descent has entered, innermost first. */
+    private final List<CelExpr.CelComprehension> loops = new ArrayList<>();
+
+    /** Of the last attempt that failed. */
+    private boolean wasWrongShape;
 
     private Diagnosis(Expression expression, Effort effort) {
         this.expression = expression;
@@ -56,7 +69,7 @@ public final class Diagnosis {
     public static Finding of(Evaluation failed, Effort effort) {
         String field = failed.failure().field;
         if (field != null) {
-            return new Finding(Set.of(new Reads.Field(0, List.of(field))), false);
+            return new Finding(new Reads.Field(0, List.of(field)));
         }
         Expression probe = failed.expression().probe();
         Expression expression = probe.text().equals(failed.failure().expression) ? probe : failed.expression();
@@ -73,7 +86,7 @@ public final class Diagnosis {
                     failed.arguments().toArray(Value[]::new),
                     bindings -> diagnosis.attempt(expression, bindings) == null
                             ? diagnosis.descend(expression.syntax(), reads, bindings)
-                            : undivided);
+                            : diagnosis.wrongType(expression.syntax(), reads, bindings));
         } catch (ExpressionException _) {
             return diagnosis.unreadable(failed.arguments(), undivided);
         } finally {
@@ -86,14 +99,47 @@ public final class Diagnosis {
             try {
                 var _ = expression.bind(effort, new Value[] {arguments.get(i)}, Map::size);
             } catch (ExpressionException _) {
-                return new Finding(Set.of(new Reads.Field(i, List.of())), false);
+                return new Finding(new Reads.Field(i, List.of()));
             }
         }
         return otherwise;
     }
 
     private static Finding all(CelExpr part, Reads reads) {
-        return new Finding(reads.of(part, List.of()), false);
+        return new Finding(reads.of(part, List.of()), false, Set.of());
+    }
+
+    private Finding wrongType(CelExpr operand, Reads reads, Map<String, Object> bindings) throws ExpressionException {
+        return new Finding(reads.of(operand, List.of()), false, copied(List.of(operand), reads, bindings));
+    }
+
+    /** The fields that those operands are, apart from constants. Empty if one is computed, since that may be the wrong one. */
+    private Set<Reads.Field> copied(List<CelExpr> operands, Reads reads, Map<String, Object> bindings)
+            throws ExpressionException {
+        List<CelExpr> varying = new ArrayList<>();
+        for (CelExpr operand : operands) {
+            if (!reads.of(operand, List.of()).isEmpty()) {
+                varying.add(chosen(operand, bindings));
+            }
+        }
+        return Copies.of(expression, varying, List.of(), loops);
+    }
+
+    /** The branch that gave a part its value. */
+    private CelExpr chosen(CelExpr part, Map<String, Object> bindings) throws ExpressionException {
+        List<CelExpr> operands = Reads.operands(part.callOrDefault());
+        int branch = switch (part.callOrDefault().function()) {
+            case "dyn" -> 0;
+            case "_?_:_" ->
+                attempt(expression.part(operands.getFirst()), bindings) instanceof Boolean truth && truth ? 1 : 2;
+            case "orValue" ->
+                attempt(expression.part(operands.getFirst()), bindings) instanceof Optional<?> found
+                                && found.isPresent()
+                        ? 0
+                        : 1;
+            default -> -1;
+        };
+        return branch < 0 ? part : chosen(operands.get(branch), bindings);
     }
 
     /** The part is known to fail. */
@@ -101,6 +147,7 @@ public final class Diagnosis {
         if (part.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION) {
             return descendIntoLoop(part, reads, bindings);
         }
+        boolean wrongShape = wasWrongShape;
         List<CelExpr> operands = Reads.operands(part);
         Object[] values = new Object[operands.size()];
         for (int i = 0; i < values.length; i++) {
@@ -111,27 +158,40 @@ public final class Diagnosis {
             if (part.callOrDefault().function().equals(Operator.CONDITIONAL.getFunction())) {
                 return value instanceof Boolean truth
                         ? descend(operands.get(truth ? 1 : 2), reads, bindings)
-                        : all(operands.getFirst(), reads);
+                        : wrongType(operands.getFirst(), reads, bindings);
             }
             values[i] = value;
         }
-        if (part.getKind() != CelExpr.ExprKind.Kind.CALL || values.length != 2) {
-            return all(part, reads);
+        boolean looksUp = part.callOrDefault().function().equals(INDEX);
+        if (looksUp && !(values[0] instanceof Map || values[0] instanceof List)) {
+            return wrongType(operands.getFirst(), reads, bindings);
         }
-        if (part.call().function().equals(INDEX)) {
-            return values[0] instanceof Map || values[0] instanceof List
-                    ? new Finding(reads.of(part, List.of()), true)
-                    : all(operands.getFirst(), reads);
+        if (looksUp && values[0] instanceof Map<?, ?> table && Reads.key(operands.getLast()) == null) {
+            wrongShape &= isOfOtherType(values[1], table.keySet());
         }
-        Expression operation = operation(part.call());
+        CelExpr alone = looksUp ? null : aloneAtFault(part, values);
+        return new Finding(
+                reads.of(alone == null ? part : alone, List.of()),
+                looksUp,
+                wrongShape ? copied(alone == null ? operands : List.of(alone), reads, bindings) : Set.of());
+    }
+
+    private static boolean isOfOtherType(Object key, Set<?> keys) {
+        Class<?> type = key instanceof Number ? Number.class : key.getClass();
+        return !keys.isEmpty() && keys.stream().noneMatch(type::isInstance);
+    }
+
+    private @Nullable CelExpr aloneAtFault(CelExpr part, Object[] values) {
+        Expression operation =
+                part.getKind() == CelExpr.ExprKind.Kind.CALL && values.length == 2 ? operation(part.call()) : null;
         if (operation == null) {
-            return all(part, reads);
+            return null;
         }
         boolean leftFits =
                 standIns(values[0]).anyMatch(other -> attempt(operation, Map.of("x", values[0], "y", other)) != null);
         boolean rightFits =
                 standIns(values[1]).anyMatch(other -> attempt(operation, Map.of("x", other, "y", values[1])) != null);
-        return all(leftFits == rightFits ? part : operands.get(leftFits ? 1 : 0), reads);
+        return leftFits == rightFits ? null : Reads.operands(part).get(leftFits ? 1 : 0);
     }
 
     private Finding descendIntoLoop(CelExpr part, Reads reads, Map<String, Object> bindings)
@@ -142,7 +202,7 @@ public final class Diagnosis {
             return descend(loop.iterRange(), reads, bindings);
         }
         if (!((range instanceof Map<?, ?> map ? map.keySet() : range) instanceof Collection<?> elements)) {
-            return all(loop.iterRange(), reads);
+            return wrongType(loop.iterRange(), reads, bindings);
         }
         Map<String, Object> inner = new HashMap<>(bindings);
         inner.put(loop.accuVar(), expression.part(loop.accuInit()).evaluate(effort, bindings));
@@ -150,6 +210,7 @@ public final class Diagnosis {
         for (Object element : Iterables.limit(elements, Expressions.MAX_ITERATIONS)) {
             inner.put(loop.iterVar(), element);
             if (attempt(body, inner) == null) {
+                loops.addFirst(loop);
                 return descend(loop.loopStep(), reads.inside(loop), inner);
             }
         }
@@ -174,7 +235,8 @@ public final class Diagnosis {
     private @Nullable Object attempt(Expression part, Map<String, Object> bindings) {
         try {
             return part.evaluate(effort, bindings);
-        } catch (ExpressionException _) {
+        } catch (ExpressionException e) {
+            wasWrongShape = e.isWrongShape();
             return null;
         }
     }

@@ -67,9 +67,6 @@ public final class Expression {
 
     private final boolean mayExceedJson;
 
-    /** Whether it computes an index, so that a missing key need not be a field that the item lacks. */
-    private final boolean looksUp;
-
     /** If not null, the expression is {@code value}, and fails on what this turns down. */
     private @Nullable InletCheck check;
 
@@ -87,11 +84,6 @@ public final class Expression {
         shortCut = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.of(syntax) : null;
         leading = variables.equals(List.of(Expressions.ITEM)) ? Comparisons.leading(syntax) : _ -> null;
         comparedConstants = shortCut == null ? ImmutableSetMultimap.of() : Comparisons.constants(syntax);
-        looksUp = CelNavigableExpr.fromExpr(syntax)
-                .allNodes()
-                .map(node -> node.expr().callOrDefault())
-                .anyMatch(call -> call.function().equals(Diagnosis.INDEX)
-                        && call.args().getLast().getKind() != CelExpr.ExprKind.Kind.CONSTANT);
         deep = CelNavigableExpr.fromExpr(syntax)
                         .allNodes()
                         .mapToInt(node -> levels(node.expr()))
@@ -309,17 +301,14 @@ public final class Expression {
                 text, reason, null, cause instanceof CelEvaluationException failed ? flawOf(failed) : Flaw.OTHER);
     }
 
-    private Flaw flawOf(CelEvaluationException failed) {
+    private static Flaw flawOf(CelEvaluationException failed) {
         if (failed.getErrorCode() == CelErrorCode.BAD_FORMAT) {
             return Flaw.FORMAT;
         }
         return isWrongShape(failed) ? Flaw.SHAPE : Flaw.OTHER;
     }
 
-    private boolean isWrongShape(CelEvaluationException failed) {
-        if (failed.getErrorCode() == CelErrorCode.ATTRIBUTE_NOT_FOUND && looksUp) {
-            return false;
-        }
+    private static boolean isWrongShape(CelEvaluationException failed) {
         return WRONG_SHAPE.contains(failed.getErrorCode())
                 || (failed.getCause() instanceof IllegalArgumentException objection
                         && WRONG_TYPE.stream().anyMatch(String.valueOf(objection.getMessage())::startsWith));

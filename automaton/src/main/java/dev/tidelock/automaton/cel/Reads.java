@@ -75,12 +75,12 @@ public record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops)
         return Stream.concat(call.target().stream(), call.args().stream()).toList();
     }
 
-    private static List<Object> below(Object key, List<Object> path) {
+    static List<Object> below(Object key, List<Object> path) {
         return Stream.concat(Stream.of(key), path.stream()).toList();
     }
 
     /** The entry of a literal list or map at that key. */
-    private static @Nullable CelExpr entry(CelExpr literal, Object key) {
+    static @Nullable CelExpr entry(CelExpr literal, Object key) {
         List<CelExpr> elements = literal.listOrDefault().elements();
         if (key instanceof Long index && index >= 0 && index < elements.size()) {
             return elements.get(index.intValue());
@@ -92,7 +92,7 @@ public record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops)
                 .orElse(null);
     }
 
-    private static @Nullable Object key(CelExpr part) {
+    static @Nullable Object key(CelExpr part) {
         CelConstant constant = part.constantOrDefault();
         return switch (constant.getKind()) {
             case STRING_VALUE -> constant.stringValue();

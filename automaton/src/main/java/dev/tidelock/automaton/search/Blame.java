@@ -62,7 +62,7 @@ final class Blame {
 
     /**
      * The total that is still only its first item, and is alone at fault, or none. A reader condemns it only for a wrong
-     * type or a missing field, since the next item may mend anything else.
+     * type or a missing field in the item itself, since the next item may mend anything else.
      */
     private int badFirstItem(Evaluation failed) {
         IntPredicate mayGo = cell -> circuit.startsWithItem(cell)
@@ -71,10 +71,15 @@ final class Blame {
         if (read(failed).state.stream().noneMatch(mayGo)) {
             return Circuit.NONE;
         }
-        Provenance atFault = trace(failed, Diagnosis.of(failed, flow.effort), _ -> true);
+        Diagnosis.Finding finding = Diagnosis.of(failed, flow.effort);
+        Provenance atFault = trace(failed, finding, _ -> true);
+        Provenance misshapen = Provenance.ofCopies(flow);
+        finding.misshapen()
+                .forEach(field -> misshapen.trace(failed.atom(), failed.terms().get(field.argument()), field.path()));
         return first(atFault.state.stream()
                 .filter(mayGo)
-                .filter(cell -> items(atFault).isEmpty() || readersTell(failed, cell)));
+                .filter(cell -> misshapen.state.get(cell) || wouldAddTo(failed.atom(), cell))
+                .filter(cell -> items(atFault).isEmpty() || (!finding.missedLookUp() && readersTell(failed, cell))));
     }
 
     /** Whether a first item that does not suit the next is a text that a reader cannot parse, while the next would suit all readers. */

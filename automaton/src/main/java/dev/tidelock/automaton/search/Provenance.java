@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.search;
 
+import dev.tidelock.automaton.cel.Copies;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.Reads;
 import dev.tidelock.model.Term;
@@ -29,9 +30,18 @@ final class Provenance {
     private final Set<Trail> seen = new HashSet<>();
     private final Deque<Trail> open = new ArrayDeque<>();
 
+    private boolean copiesOnly;
+
     Provenance(Flow flow) {
         this.flow = flow;
         circuit = flow.circuit;
+    }
+
+    /** One that stops at a value which an expression has computed. */
+    static Provenance ofCopies(Flow flow) {
+        Provenance provenance = new Provenance(flow);
+        provenance.copiesOnly = true;
+        return provenance;
     }
 
     void trace(int atom, Term term, List<Object> path) {
@@ -83,7 +93,8 @@ final class Provenance {
     }
 
     private void followResult(int atom, Expression expression, List<Term> arguments, List<Object> path) {
-        for (Reads.Field field : Reads.in(expression).of(expression.syntax(), path)) {
+        for (Reads.Field field :
+                copiesOnly ? Copies.of(expression, path) : Reads.in(expression).of(expression.syntax(), path)) {
             add(atom, arguments.get(field.argument()), field.path());
         }
     }

@@ -548,6 +548,12 @@ class BlameTest {
             math.sqrt(value); -1; 5; 2.0
             int(value); '-'; '1'; -1
             {2: 20, 3: 30}[value]; 1; 2; 30
+            {3: {'n': 30}}[?value].orValue({}).n; 1; 2; 30
+            {1: null, 3: 'trio'}[value] + '!'; 1; 2; 'trio!'
+            {1: 'one', 3: 30}[value] + value; 1; 2; 33
+            (value > 2 ? {'n': 3} : {}).n; 1; 2; 3
+            value.map(x, size(value) > 1 ? {'n': x} : {}).map(x, x.n); [1]; [2]; [1,2]
+            {1: {}, 3: {'n': 30}}[value]">(t, row) transformer<"value.n">(row, c) filter<"false; 1; 2; 30
             """)
     void aFirstItemStaysIfTheNextMayMendIt(String reader, String first, String second, String result) {
         Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));
@@ -572,6 +578,12 @@ class BlameTest {
             value > 1; 'a'
             math.sqrt(value); 'a'
             size(value); 1
+            value['x']; {}
+            {2: 20, 3: 30}[value]; 'x'
+            value.?n.orValue(0) * 2; {'n':'x'}
+            value.map(box, {'short': 1}[box.size]); [{}]
+            value.filter(box, box.id > 0).map(box, box.size); [{'id':1}]
+            {'n': value.x}">(t, row) transformer<"value.n * 2">(row, c) filter<"false; {'x':'a'}
             """)
     void aFirstItemOfTheWrongShapeGoes(String reader, String first) {
         Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));
