@@ -48,7 +48,7 @@ A silent client pings twice a second, and a slow put is bytes too. So the leader
 After 1 s of silence the client keeps its stream and opens another: at another address, through a relay, or on a new connection to its load balancer. The answer says whether the leader has heard
 nothing by that client's other ways for 1.25 s (`Hearing`). The client moves if so, or if another server leads. Otherwise it asks again every 0.5 s.
 
-A leader does not see a slow put that is still on its way to a relay. So a client that sends large values leaves a relay like this only once between two answers.
+A way that only stalls looks dead too, and so does a slow put on its way to a relay. So a client that has left n ways since its last answer, while sending large values, leaves the next only after n² seconds of silence.
 
 Moving after 1 or 2 s without asking was tried and undone: a slow item was then fetched twice (`test_a_slow_item_is_fetched_once`), and at 20 KB a second a put began again after a third of its bytes.
 

@@ -107,6 +107,22 @@ class Networks(Case):
         self.assertEqual(writer.call("put", value=value, timeoutMs=5000)["outcome"], "completed")
         self.assertEqual(reader.call("take", timeoutMs=5000)["outcome"], "completed")
 
+    def test_a_large_put_outlasts_stalls_on_every_way(self) -> None:
+        def stalling(requests: Iterator[wire.Request], context: grpc.ServicerContext) -> Iterator[wire.Response]:
+            for response in _echo(requests, context):
+                if response.HasField("opened"):
+                    response.opened.others_silent = True
+                time.sleep(3 if response.completed else 0)
+                yield response
+
+        for driver in self.drivers:
+            ways = ",".join(f"127.0.0.1:{self.start_stand_in(stalling)}" for _ in range(2))
+            self.cluster.connect(driver, cluster=ways, authority="", token="")
+            driver.writer("a/in", client="a").send("put", value=as_json("x" * 20_000), timeoutMs=20_000)
+        for driver in self.drivers:
+            with self.subTest(driver.language):
+                self.assertEqual(driver.receive()["outcome"], "completed")
+
     def test_a_socket_that_carries_nothing_is_replaced_after_ten_seconds(self) -> None:
         relay = self.relay_to(self.start_stand_in(_echo))
         for do in "put", "take":

@@ -12,5 +12,5 @@
 
 **Tests.** Those scripts, and `test_a_dead_way_is_soon_left_though_it_has_carried_large_values`.
 
-**What remains.** An independent model tester of the fix (`second_dead_way_delays_put`) found that a second dead way cost 10 s while one large put waited. That now holds only after leaving a relay.
+**What remains.** An independent model tester of the fix (`second_dead_way_delays_put`) found that a second dead way cost 10 s while one large put waited. Now [the third costs 4 s](stalls-restart-large-put.md), and later ones up to 10 s.
 A way that drops only answers costs 10 s too (`--way answers`), since its leader still hears the pings.

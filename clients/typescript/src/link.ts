@@ -136,8 +136,8 @@ export class Link {
   #standbyInTicks = STANDBY_TICKS;
   #outcomes = 0;
   #everOpened = false;
-  /** Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever. */
-  #leftDeadWay = false;
+  /** Since the last answer. Each began a large put again and may only have stalled, so the next gets longer. */
+  #waysLeft = 0;
   #stopped = false;
   #searchTicks = 0;
   #rounds = 0;
@@ -317,7 +317,8 @@ export class Link {
   /** Moving to the same server under another address would only start a transfer again. */
   #staysOn(current: Stream, other: Opened): boolean {
     const endsRelay = this.#detour.relayedTo !== "" && !other.relayed && current.quietTicks < SUSPECT_TICKS;
-    const isDead = this.#isSilent() && other.othersSilent && !this.#leftDeadWay;
+    const hasWaited = current.stillTicks >= this.#waysLeft ** 2 * GREETING_TICKS;
+    const isDead = this.#isSilent() && other.othersSilent && hasWaited;
     return !endsRelay && !isDead && this.#mayBeInTransfer() && current.server === serverOf(other);
   }
 
@@ -410,9 +411,7 @@ export class Link {
       this.#drop(stream);
       return;
     }
-    if (opened && this.#current) {
-      this.#leftDeadWay = this.#isSilent() && !!this.#current.channel.sendsLarge && this.#detour.relayedTo !== "";
-    }
+    if (opened && this.#isSilent() && this.#current?.channel.sendsLarge) this.#waysLeft++;
     const dialling = opened?.relayed ? this.#streamTo(opened.leader ?? "") : undefined;
     // Its connection then outlasts it, since that may only be slow to come about.
     if (dialling && !dialling.connected) dialling.quietTicks = 0;
@@ -436,7 +435,7 @@ export class Link {
       for (const run of response.completed) this.#outcomes += run.steps?.length ?? 0;
       const answers = response.completed.length + response.notCompleted.length > 0;
       if (answers) this.#trouble.operationAnswered();
-      this.#leftDeadWay &&= !answers;
+      if (answers) this.#waysLeft = 0;
       // Any other response may have come in the middle of a large put.
       if ((answers || !stream.channel.sendsLarge) && this.#detour.tryReturn()) this.#askAgain(this.#detour.relayedTo);
       this.#listener.onResponse(response);

@@ -95,8 +95,8 @@ class Link:
         self._standby_in_ticks = _STANDBY_TICKS
         self._outcomes = 0
         self._ever_opened = False
-        # Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever.
-        self._left_dead_way = False
+        # Since the last answer. Each began a large put again and may only have stalled, so the next gets longer.
+        self._ways_left = 0
         self._stopped = False
         self._search_ticks = 0
         self._rounds = 0
@@ -263,15 +263,16 @@ class Link:
         """Returns whether to move to a stream that has opened, and drops it otherwise."""
         current = self._current
         ends_relay = current and current.quiet_ticks < _SUSPECT_TICKS and self._detour.relayed_to and not opened.relayed
-        is_dead = self._is_silent() and opened.others_silent and not self._left_dead_way
+        has_waited = current and current.still_ticks >= self._ways_left**2 * _GREETING_TICKS
+        is_dead = self._is_silent() and opened.others_silent and has_waited
         if current and current.is_better_than(opened) and not ends_relay and not is_dead:
             if not opened.relayed or self._is_silent():
                 current.aliases.add(stream.address)
             stream.quiet_ticks = 0
             self._drop(stream)
             return False
-        if current:
-            self._left_dead_way = self._is_silent() and current.channel.sends_large and bool(self._detour.relayed_to)
+        if current and self._is_silent() and current.channel.sends_large:
+            self._ways_left += 1
         dialling = self._stream_to(opened.leader)
         if opened.relayed and dialling and not dialling.connected:
             # Its connection then outlasts it, since that may only be slow to come about.
@@ -305,7 +306,7 @@ class Link:
         self._outcomes += sum(len(run.steps) for run in response.completed)
         if answers := response.completed or response.not_completed:
             self._trouble.operation_answered()
-            self._left_dead_way = False
+            self._ways_left = 0
         # Any other response may have come in the middle of a large put.
         if (answers or not stream.channel.sends_large) and self._detour.try_return():
             self._ask_again(self._detour.relayed_to)

@@ -118,8 +118,8 @@ final class Link {
     /** Whether the last server that advised on pings wanted them rarer. */
     private boolean crowded;
 
-    /** Until the next answer. A leader does not hear a slow put to a relay, which must not start again for ever. */
-    private boolean leftDeadWay;
+    /** Since the last answer. Each began a large put again and may only have stalled, so the next must be silent for longer. */
+    private int waysLeft;
 
     private boolean stopped;
     private int searchTicks;
@@ -531,7 +531,8 @@ final class Link {
         /** Moving to the same server under another address would only start the transfer again. */
         boolean isBetterThan(Opened other) {
             boolean endsRelay = !detour.relayedTo().isEmpty() && !other.getRelayed() && quietTicks < SUSPECT_TICKS;
-            boolean isDead = isUnanswered() && other.getOthersSilent() && !leftDeadWay;
+            boolean isDead =
+                    isUnanswered() && other.getOthersSilent() && stillTicks >= (long) waysLeft * waysLeft * DIAL_TICKS;
             return !endsRelay && !isDead && mayBeInTransfer() && fallbacks.equals(Set.copyOf(other.getFallbacksList()));
         }
 
@@ -578,7 +579,7 @@ final class Link {
                 boolean answers = response.getCompletedCount() + response.getNotCompletedCount() > 0;
                 if (answers) {
                     trouble.operationAnswered();
-                    leftDeadWay = false;
+                    waysLeft = 0;
                 }
                 // Any other response may have come in the middle of a large put.
                 if ((answers || !traffic.sendsLarge()) && detour.tryReturn()) {
@@ -663,9 +664,7 @@ final class Link {
         private void takeOver(Opened opened) {
             attempts.remove(address);
             if (current != null) {
-                leftDeadWay = current.isUnanswered()
-                        && current.traffic.sendsLarge()
-                        && !detour.relayedTo().isEmpty();
+                waysLeft += current.isUnanswered() && current.traffic.sendsLarge() ? 1 : 0;
                 current.drop();
             }
             current = this;
