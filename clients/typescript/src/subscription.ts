@@ -26,10 +26,15 @@ export class Subscription implements AsyncIterator<Taken, undefined> {
     const session = this.#session;
     while (!session.isClosing) {
       session.requireOpen();
-      this.#refill();
+      const { refusal } = session.takers;
+      if (!refusal) this.#refill();
       const word = session.takers.claim();
       if (word instanceof TidelockError) throw word;
       if (word !== undefined) return { done: false, value: word };
+      if (refusal) {
+        session.takers.refusal = undefined;
+        throw new TidelockError("TOO_MANY", `a take was refused: ${refusal}`);
+      }
       await session.changed();
     }
     return { done: true, value: undefined };

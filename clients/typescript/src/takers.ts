@@ -13,6 +13,8 @@ import { CANCELLED, type Call, GRACE_MS, Operation, type Window, type Word } fro
 export class Takers implements Listener {
   /** A take below this is an earlier session's, whose refusal says nothing to this one's callers. */
   ownFrom = 0;
+  /** Why a take ahead was refused, other than for a cancel, unless an item has come since. */
+  refusal: string | undefined;
   /** Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk. */
   #skipping = false;
   readonly #window: Window;
@@ -111,9 +113,12 @@ export class Takers implements Listener {
     this.#takes--;
     const failed = word instanceof TidelockError;
     if (failed ? starter === undefined : word.outcome === "completed") {
+      this.refusal = undefined;
       this.#handOver(word as Taken | TidelockError);
     } else if (!failed && seq < this.ownFrom) {
       this.#skipping = true;
+    } else if (!failed && word.outcome === "refused" && starter === undefined) {
+      if (word.reason !== "timeout" && word.reason !== CANCELLED.reason) this.refusal = word.reason;
     } else if (starter !== undefined && this.#waiting.has(starter)) {
       this.#tell(starter, word);
     }

@@ -8,7 +8,7 @@ caller slows the takes.
 import time
 from collections.abc import Callable
 
-from tidelock._errors import TidelockError
+from tidelock._errors import Code, TidelockError
 from tidelock._session import Session
 from tidelock._values import Completed
 from tidelock._window import Call, Promise
@@ -33,6 +33,9 @@ class Subscription:
             if session.closing_since is not None:
                 return None
             session.require_open()
+            if session.takers.refusal and not session.takers.unclaimed:
+                reason, session.takers.refusal = session.takers.refusal, None
+                raise TidelockError(Code.TOO_MANY, f"a take was refused: {reason}")
             if self._is_low():
                 self.refill()
             if not session.takers.unclaimed:
@@ -75,7 +78,8 @@ class Subscription:
 
     def _on_progress(self) -> None:
         session = self._session
-        self.refill()
-        if session.takers.unclaimed or session.failure is not None:
+        if not session.takers.refusal:
+            self.refill()
+        if session.takers.unclaimed or session.takers.refusal or session.failure is not None:
             session.news += [(waiter, None, None) for waiter in self._waiters]
             self._waiters.clear()

@@ -15,6 +15,8 @@ class Takers:
     def __init__(self, window: Window, news: News) -> None:
         # What came while nobody waited, in order of seq.
         self.unclaimed: OrderedDict[int, Completed | TidelockError] = OrderedDict()
+        # Why a take ahead was refused, other than for a cancel, unless an item has come since.
+        self.refusal: str | None = None
         # A take below this is an earlier session's, whose refusal says nothing to this one's callers.
         self.own_from = 0
         # Whether such a refusal has come. Thousands may follow, so the rest is asked for in bulk.
@@ -107,9 +109,12 @@ class Takers:
     def on_last_word(self, seq: int, starter: Call | None, word: Word) -> None:
         self._takes -= 1
         if isinstance(word, Completed) or (starter is None and isinstance(word, TidelockError)):
+            self.refusal = None
             self._hand_over(seq, word)
         elif isinstance(word, Refused) and seq < self.own_from:
             self._skipping = True
+        elif isinstance(word, Refused) and starter is None and word.reason not in ("timeout", CANCELLED.reason):
+            self.refusal = word.reason
         elif starter is not None and starter in self._waiting:
             self._tell(starter, word)
         if starter is not None and starter in self._waiting:

@@ -54,7 +54,12 @@ final class Events implements Callback, AutoCloseable {
 
     record Completed(Outcome.Completed outcome) implements Event {}
 
-    record Refused(long seq, String reason) implements Event {}
+    record Refused(long seq, String reason) implements Event {
+        /** Whether the command's own timeout or cancel has caused it. */
+        boolean wasAskedFor() {
+            return reason.equals("timeout") || reason.equals("cancelled");
+        }
+    }
 
     /** If {@code displaced}, the name has passed to another run, so the {@code seq} may now mean another operation. */
     record Unknown(long seq, String reason, boolean displaced) implements Event {}

@@ -152,7 +152,7 @@ final class TakeStream {
         boolean itemsCameSince = options.seq == null && written > 0 && left != null && left.isPositive();
         if (keptOnly) {
             wanted--;
-        } else if (!itemsCameSince) {
+        } else if (!itemsCameSince || !refused.wasAskedFor()) {
             setback = setback == null ? refused : setback;
             events.end();
         }
@@ -234,7 +234,8 @@ final class TakeStream {
                                 : command(count == ENDLESS ? ENDLESS : wanted));
             case Events.Rejected rejected -> throw rejected.error();
             case Events.Refused refused
-            when count != ENDLESS && unwritten == 0 && wanted > 0 -> options.reportRefused("take", reader, refused);
+            when (count != ENDLESS || !refused.wasAskedFor()) && unwritten == 0 && wanted > 0 ->
+                options.reportRefused("take", reader, refused);
             case null, default -> unwritten > 0 || (count != ENDLESS && wanted > 0) ? Failure.REFUSED : 0;
         };
         boolean explained = setback instanceof Events.Unknown || (setback != null && count != ENDLESS);
