@@ -57,7 +57,7 @@ final class Balancing {
                     review();
                 }
             } catch (RuntimeException e) {
-                if (!Waiting.stopping()) {
+                if (!Waiting.isStop(e)) {
                     Bugs.report("The balancer's review failed", e);
                 }
             }

@@ -364,9 +364,9 @@ public final class Controller implements Copy.CatalogDuty {
     @Override
     public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number, boolean restarted) {
         ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofVirtual()
-                .uncaughtExceptionHandler((thread, thrown) -> {
+                .uncaughtExceptionHandler((_, thrown) -> {
                     // A ClusterException says that the lead was lost, and the next leader does the work.
-                    if (!thread.isInterrupted() && !(thrown instanceof ClusterException)) {
+                    if (!Waiting.isStop(thrown) && !(thrown instanceof ClusterException)) {
                         Bugs.report("The catalog's leader failed in its work", thrown);
                     }
                 })
@@ -458,7 +458,7 @@ public final class Controller implements Copy.CatalogDuty {
         } catch (ClusterException e) {
             LOG.debug("The review was cut short: {}", e.getMessage());
         } catch (RuntimeException e) {
-            if (!Waiting.stopping()) {
+            if (!Waiting.isStop(e)) {
                 Bugs.report("The review of the cluster failed", e);
             }
         }

@@ -148,7 +148,7 @@ public final class Follower {
                 pause = backOff(pause);
             } catch (RuntimeException e) {
                 // A server that stops following looks dead to the catalog, and never learns of a change.
-                if (!Waiting.stopping()) {
+                if (!Waiting.isStop(e)) {
                     Bugs.report("Could not follow the catalog", e);
                 }
                 Waiting.sleep(MAX_RETRY);

@@ -95,7 +95,7 @@ public final class Calls implements AutoCloseable {
                 try {
                     work.run();
                 } catch (RuntimeException | Error e) {
-                    if (!Waiting.stopping() && !threads.isShutdown()) {
+                    if (!Waiting.isStop(e) && !threads.isShutdown()) {
                         Bugs.report("Background work failed", e);
                     }
                 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -22,6 +23,11 @@ public final class Waiting {
 
     public static boolean stopping() {
         return Thread.currentThread().isInterrupted();
+    }
+
+    /** Whether this thread failed only because it is being stopped. An executor refuses work before it interrupts its threads. */
+    public static boolean isStop(Throwable failure) {
+        return stopping() || failure instanceof RejectedExecutionException;
     }
 
     /** A random wait, for what many servers would otherwise do at the same moment. */
