@@ -1,5 +1,7 @@
 package dev.tidelock.automaton;
 
+import dev.tidelock.model.Value;
+
 /**
  * Counts the work of one call, and consults its patience now and then. A unit is a wire coloured, or a value handled.
  *
@@ -97,6 +99,13 @@ public final class Effort {
     /** An item counts even if it is parsed already, since a simulation must not depend on what the collector has kept. */
     public void read(int bytes) {
         spend(bytes / BYTES_READ_PER_UNIT);
+    }
+
+    /** For a reader that leaves what it has parsed on the item. */
+    public void read(Value item) {
+        if (item.size() < UNITS_BETWEEN_QUESTIONS * BYTES_READ_PER_UNIT || patience.chargesFor(item)) {
+            read(item.size());
+        }
     }
 
     /** For bytes that are hashed and compared, but not parsed. */

@@ -1,5 +1,7 @@
 package dev.tidelock.automaton;
 
+import dev.tidelock.model.Value;
+
 /** Decides how long one call of an {@code Automaton} may go on. Short calls never ask it. */
 @FunctionalInterface
 public interface Patience {
@@ -7,6 +9,11 @@ public interface Patience {
 
     /** Whether the call must end. If not, it may go on for roughly {@code aheadNanos} before it asks again. */
     boolean runsOut(long aheadNanos);
+
+    /** Whether reading that large item counts as work. */
+    default boolean chargesFor(Value item) {
+        return true;
+    }
 
     /** The call is about to fill much memory with parsed items or computed values. It may have to wait for others. */
     default void takePermit() {}

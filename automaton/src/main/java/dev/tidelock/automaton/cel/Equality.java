@@ -18,7 +18,7 @@ public record Equality(Path left, Path right) {
     public record Path(int variable, List<String> fields) {
         @Nullable
         Object in(Value item, Effort effort) throws IOException {
-            effort.read(item.size());
+            effort.read(item);
             Object content = fields.isEmpty() ? Items.tree(item).root() : Items.field(item, fields.getFirst());
             for (int depth = 1; depth < fields.size(); depth++) {
                 content = content instanceof Map<?, ?> map ? map.get(fields.get(depth)) : null;

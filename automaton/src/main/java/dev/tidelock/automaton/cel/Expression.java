@@ -174,7 +174,7 @@ public final class Expression {
     public boolean isPlainOn(Effort effort, Value item) {
         effort.enter();
         try {
-            effort.read(item.size());
+            effort.read(item);
             return shortCut != null && shortCut.apply(item) != null;
         } catch (IOException _) {
             return false;
@@ -189,7 +189,7 @@ public final class Expression {
         }
         effort.enter();
         try {
-            effort.read(item.size());
+            effort.read(item);
             Boolean plain = leading.apply(item);
             if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
                 return truth;
@@ -243,7 +243,7 @@ public final class Expression {
         boolean shallow = !deep;
         int values = 0;
         for (int i = 0; i < arguments.length; i++) {
-            effort.read(arguments[i].size());
+            effort.read(arguments[i]);
             Items.Tree item = parse(arguments[i]);
             values += item.values();
             if (values > MAX_VALUES_READ) {

@@ -56,7 +56,7 @@ public final class Keys {
     }
 
     String of(Effort effort, Value item) throws ExpressionException {
-        effort.read(item.size());
+        effort.read(item);
         if (item.decoded() instanceof Found found && found.expression().equals(expression)) {
             return found.key();
         }

@@ -104,18 +104,32 @@ final class Effects {
                 + (mostBytes < Step.MOST_BYTES ? ", which is all that its servers' heaps allow" : "");
     }
 
-    /** Turns a step that is too large into the refusal of one of its puts, or returns false if it has none. */
+    /**
+     * Turns a step that is too large into the refusal of one of its puts. Without one, it sets aside a stored item that a lossy would
+     * lose as soon as the step's partners left. Returns false if the step must wait.
+     */
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
             if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
                 return refuse(flow, step.end(use), whyTooLarge(flow, step), step);
             }
         }
+        Colouring candidate = flow.colouring;
+        for (int atom = circuit.terminals; atom < circuit.atoms; atom++) {
+            if (circuit.kind[atom] == Kind.LOSSY && candidate.mode[atom] == Colouring.PASS) {
+                int origin = candidate.origin[circuit.firstNode(atom)];
+                if (origin != Circuit.NONE
+                        && circuit.kind[origin] == Kind.SOURCE
+                        && IntStream.of(deadLetterEnds).anyMatch(flow::usable)) {
+                    return refuse(flow, origin, whyTooLarge(flow, step), step);
+                }
+            }
+        }
         return false;
     }
 
-    boolean refuse(Flow flow, int put, String cause, Step step) {
-        var failure = new Colouring.Failure(put, null, new Step.Fault("", cause));
+    boolean refuse(Flow flow, int source, String cause, Step step) {
+        var failure = new Colouring.Failure(source, null, new Step.Fault("", cause));
         flow.colouring.failure = failure;
         return setAside(flow, failure, step);
     }

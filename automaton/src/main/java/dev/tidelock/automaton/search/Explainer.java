@@ -203,7 +203,12 @@ final class Explainer implements View {
                 continue;
             }
             if (objector == Circuit.NONE) {
-                return List.of();
+                // What has turned a rival down may do the same to an item that is only supposed.
+                return refusing.stream()
+                        .filter(sink -> candidate.mode[sink] != Colouring.IDLE
+                                && View.unknown(candidate.value(circuit.firstNode(sink))))
+                        .mapToObj(this::obstacle)
+                        .toList();
             }
             objections.addAll(objections(objector));
             search.reject(candidate.atomCause[objector]);
@@ -278,6 +283,16 @@ final class Explainer implements View {
         @Override
         public boolean ready(int end) {
             return usable(end);
+        }
+
+        @Override
+        public boolean keepsOut(int sink, int origin, @Nullable Value item) {
+            return Explainer.this.keepsOut(sink, origin, item);
+        }
+
+        @Override
+        public int groupRoom(int end, Value item) {
+            return Explainer.this.groupRoom(end, item);
         }
 
         @Override

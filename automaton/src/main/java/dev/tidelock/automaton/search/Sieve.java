@@ -16,10 +16,10 @@ import java.util.List;
  * @param ways the filters and transformers on each such way, in order
  */
 public record Sieve(List<List<Primitive>> ways) {
+    private static final int UNITS_PER_EVALUATION = 32;
+
     /** An item on which an expression fails passes. It may throw {@link Patience.RanOut}. */
-    public boolean passes(Value item, Patience patience) {
-        Effort effort = new Effort();
-        effort.begin(patience);
+    public boolean passes(Value item, Effort effort) {
         try {
             for (List<Primitive> way : ways) {
                 if (reachesEnd(way, item, effort)) {
@@ -35,6 +35,7 @@ public record Sieve(List<List<Primitive>> ways) {
     private static boolean reachesEnd(List<Primitive> way, Value item, Effort effort) throws ExpressionException {
         Value value = item;
         for (Primitive channel : way) {
+            effort.spend(UNITS_PER_EVALUATION);
             if (channel instanceof Primitive.Transformer(String expression)) {
                 value = compile(expression).apply(effort, value);
             } else if (channel instanceof Primitive.Filter(String expression)

@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -189,6 +190,11 @@ public final class BufferEnd extends OwnEnd {
 
     private boolean givesWay() {
         return coupling != null && coupling.givesWay() && isDecidedSoon();
+    }
+
+    @Override
+    public IntSupplier groupGauge(Value item) {
+        return coupling == null ? super.groupGauge(item) : coupling.groupGauge(item);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.buffer;
 
 import dev.tidelock.model.Value;
+import java.util.function.IntSupplier;
 
 /** What a keyed buffer says of one of the {@link BufferEnd}s that steps use. That end's queue is only a part of what the buffer holds. */
 public interface Coupling {
@@ -9,6 +10,9 @@ public interface Coupling {
 
     /** See {@link dev.tidelock.automaton.search.Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
     int groupRoom(Value item);
+
+    /** See {@link BufferEnd#groupGauge}. */
+    IntSupplier groupGauge(Value item);
 
     /** Whether the item would join a group that is open. Any thread may ask, and then gets only a guess. */
     boolean isPartner(Value item);

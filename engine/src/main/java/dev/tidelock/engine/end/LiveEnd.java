@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -230,6 +231,11 @@ public abstract class LiveEnd {
     /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */
     public int groupRoom(Value item) {
         return Ends.AMPLE;
+    }
+
+    /** Gives the {@link #groupRoom} of that item at any later time, and keeps only its key. Any thread may make one. */
+    public IntSupplier groupGauge(Value item) {
+        return () -> Ends.AMPLE;
     }
 
     /** The most that {@link #groupRoom} may be as soon as the steps under way are over. */

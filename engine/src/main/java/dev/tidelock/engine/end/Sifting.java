@@ -1,8 +1,9 @@
 package dev.tidelock.engine.end;
 
+import dev.tidelock.automaton.Effort;
+import dev.tidelock.automaton.FreeReading;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Sieve;
-import dev.tidelock.engine.Host;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,13 +36,13 @@ public final class Sifting {
 
     /** Whether no client's next item matters. */
     public boolean isClear() {
-        Patience patience = patience();
+        Effort effort = look();
         Set<Long> known = harmless;
         harmless = new HashSet<>();
         boolean clear = true;
         for (Lane lane = port.first(); lane != null; lane = lane.next) {
             Value item = lane.item(lane.cursor);
-            if (known.contains(item.fingerprint()) || (clear && !matters(item, patience))) {
+            if (known.contains(item.fingerprint()) || (clear && !matters(item, effort))) {
                 harmless.add(item.fingerprint());
             } else {
                 clear = false;
@@ -53,8 +54,8 @@ public final class Sifting {
     /** A count that grows when an item that matters becomes a client's next, while the port is a reason. */
     public int rivals() {
         if (!unsifted.isEmpty()) {
-            Patience patience = patience();
-            rivals += unsifted.stream().anyMatch(item -> matters(item, patience)) ? 1 : 0;
+            Effort effort = look();
+            rivals += unsifted.stream().anyMatch(item -> matters(item, effort)) ? 1 : 0;
             forgetArrivals();
         }
         return rivals;
@@ -75,17 +76,22 @@ public final class Sifting {
         unsiftedBytes = 0;
     }
 
-    private boolean matters(Value item, Patience patience) {
+    private boolean matters(Value item, Effort effort) {
         try {
-            return patience.runsOut(0) || sieve.passes(item, patience);
+            return sieve.passes(item, effort);
         } catch (Patience.RanOut _) {
             return true;
         }
     }
 
-    private Patience patience() {
-        Host host = port.region.context.host;
-        long endNanos = host.nanos() + TURNS_FOR_A_LOOK * host.turnNanos();
-        return aheadNanos -> host.nanos() + aheadNanos > endNanos;
+    /** It goes by the work that is counted, since a slow moment of the machine must not make an item matter. */
+    private Effort look() {
+        long[] leftNanos = {TURNS_FOR_A_LOOK * port.region.context.host.turnNanos()};
+        Effort effort = new Effort();
+        effort.begin(new FreeReading(aheadNanos -> {
+            leftNanos[0] -= aheadNanos;
+            return leftNanos[0] < 0;
+        }));
+        return effort;
     }
 }

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -346,9 +348,19 @@ final class Join implements Kind {
     }
 
     @Override
+    public IntSupplier groupGauge(int input, Value item) {
+        String key = keys.of(item);
+        return () -> roomFor(input, () -> key);
+    }
+
+    @Override
     public int groupRoom(int input, Value item) {
+        return roomFor(input, () -> keys.of(item));
+    }
+
+    private int roomFor(int input, Supplier<String> key) {
         int places = hasMemory() ? Math.clamp(freePlaces(), 0, inlets.size()) : 0;
-        if (places == inlets.size() || isPartner(input, item)) {
+        if (places == inlets.size() || isAwaited(input, key)) {
             return Ends.AMPLE;
         }
         // Steps that need one place could otherwise always keep one under way, and starve a step that needs several.
@@ -357,7 +369,11 @@ final class Join implements Kind {
 
     @Override
     public boolean isPartner(int input, Value item) {
-        Line line = isCrowded() || table.pager.isBehind() ? null : glanceAt(keys.of(item));
+        return isAwaited(input, () -> keys.of(item));
+    }
+
+    private boolean isAwaited(int input, Supplier<String> key) {
+        Line line = isCrowded() || table.pager.isBehind() ? null : glanceAt(key.get());
         if (line == null || line.lacking(input) == null) {
             return false;
         }

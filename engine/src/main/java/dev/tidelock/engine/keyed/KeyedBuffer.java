@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -377,6 +378,11 @@ public final class KeyedBuffer extends Region {
                 lacksPlaces = true;
             }
             return room;
+        }
+
+        @Override
+        public IntSupplier groupGauge(Value item) {
+            return kind.groupGauge(end, item);
         }
 
         @Override

@@ -5,6 +5,7 @@ import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,11 +74,15 @@ interface Kind {
         return 0;
     }
 
-    /** See {@link Coupling#room}, and likewise for the next six. */
+    /** See {@link Coupling#room}, and likewise for the next seven. */
     long room(int input);
 
     default int groupRoom(int input, Value item) {
         return Ends.AMPLE;
+    }
+
+    default IntSupplier groupGauge(int input, Value item) {
+        return () -> Ends.AMPLE;
     }
 
     default boolean isPartner(int input, Value item) {

@@ -49,6 +49,8 @@ final class Lender {
     /** By their text. */
     private final Map<String, Sieve> sieves = new HashMap<>(0);
 
+    private final Siftings siftings = new Siftings();
+
     Lender(Negotiation negotiation) {
         this.negotiation = negotiation;
         this.region = negotiation.region;
@@ -109,7 +111,7 @@ final class Lender {
             if (wish.getWant() != Want.NOTHING) {
                 Sifting sifting = wish.getSieve().isEmpty()
                         ? null
-                        : new Sifting(
+                        : siftings.of(
                                 end,
                                 sieves.computeIfAbsent(
                                         wish.getSieve().toStringUtf8(), _ -> Json.read(wish.getSieve(), Sieve.class)));

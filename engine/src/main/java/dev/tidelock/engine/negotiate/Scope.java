@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.automaton.FreeReading;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
@@ -176,7 +177,7 @@ final class Scope {
             return lower().given(
                             new Below(uses, reasons, isAbsent),
                             end -> uses.containsKey(end + ownEnds),
-                            new WorkLimit(view))
+                            new FreeReading(new WorkLimit(view)))
                     .unrivalledStep(wanted.getFirst(), orLast(same))
                     .filter(same)
                     .isPresent();

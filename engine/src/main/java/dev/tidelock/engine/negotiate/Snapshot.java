@@ -11,14 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view's ends at one instant, for a search on another thread. Like an offer it grows stale, so its steps are checked. */
 final class Snapshot implements Ends {
-    /** With more, no step that relies on a reason is trusted. */
-    private static final int MOST_TURNED_DOWN = 1024;
-
     /** The first free item of a lane. */
     private record Head(Lane lane, long index, Value item, long since) {
         @SuppressWarnings("ReferenceEquality")
@@ -43,6 +41,9 @@ final class Snapshot implements Ends {
     private final List<State> states;
     private final Map<Map.Entry<Integer, Value>, Integer> scarceRoom = new HashMap<>(0);
 
+    /** By end and fingerprint. The items are not kept, since transformers may have made very many. */
+    private final Map<Map.Entry<Integer, Long>, IntSupplier> turnedDown = new HashMap<>(0);
+
     Snapshot(View view) {
         this.view = view;
         this.states = IntStream.range(0, view.size()).mapToObj(this::now).toList();
@@ -62,7 +63,10 @@ final class Snapshot implements Ends {
     @Override
     public int groupRoom(int end, Value item) {
         int room = view.groupRoom(end, item);
-        if (room != AMPLE && (room > 0 || scarceRoom.size() <= MOST_TURNED_DOWN)) {
+        if (room == 0) {
+            turnedDown.computeIfAbsent(
+                    Map.entry(end, item.fingerprint()), _ -> view.end(end).groupGauge(item));
+        } else if (room != AMPLE) {
             scarceRoom.put(Map.entry(end, item), room);
         }
         return room;
@@ -134,7 +138,7 @@ final class Snapshot implements Ends {
             }
         }
         if (step.reasons() > 0
-                && (scarceRoom.size() > MOST_TURNED_DOWN
+                && (turnedDown.values().stream().anyMatch(room -> room.getAsInt() > 0)
                         || scarceRoom.entrySet().stream().anyMatch(this::hasGainedRoom))) {
             return false;
         }

@@ -1,11 +1,11 @@
 package dev.tidelock.engine.negotiate;
 
+import dev.tidelock.automaton.FreeReading;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
-import dev.tidelock.engine.end.Sifting;
 import dev.tidelock.engine.proto.Messages.Loans.Want;
 import dev.tidelock.model.End;
 import java.util.ArrayDeque;
@@ -34,6 +34,7 @@ final class Survey {
     private final View view;
     private final Borrower borrower;
     private final Outlook outlook;
+    private final Siftings siftings = new Siftings();
     private BitSet needed = new BitSet();
 
     /** The watches that this survey has chosen. */
@@ -74,7 +75,7 @@ final class Survey {
         needed = new BitSet();
         List<MirrorEnd> spare = new ArrayList<>();
         try {
-            Patience limit = new WorkLimit(view);
+            Patience limit = new FreeReading(new WorkLimit(view));
             withdrawIdleWatches(limit);
             findNeeds(limit);
             borrower.sharedEnds().stream()
@@ -147,7 +148,11 @@ final class Survey {
     private void giveUp(BitSet before) {
         if (watches.keySet().stream().anyMatch(end -> view.end(end).custody != Custody.HERE)) {
             needed.or(before);
-            negotiation.region.schedule();
+            // A watch adds nothing to an ask, and that loan brings the next survey.
+            if (watches.keySet().stream()
+                    .anyMatch(end -> view.end(end).custody != Custody.HERE && mirror(end).want != Want.ASK)) {
+                negotiation.region.schedule();
+            }
         } else {
             IntStream.range(0, view.size()).forEach(this::need);
         }
@@ -228,7 +233,7 @@ final class Survey {
         return view.end(index).custody == Custody.ABOVE
                 || !view.end(index).hasSupply()
                 || awaitsRoom(view.end(index))
-                || (sieve != null && new Sifting(view.end(index), sieve).isClear());
+                || (sieve != null && siftings.of(view.end(index), sieve).isClear());
     }
 
     private @Nullable Sieve sieve(int end, Want want) {

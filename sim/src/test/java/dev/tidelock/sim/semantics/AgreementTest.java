@@ -2,7 +2,7 @@ package dev.tidelock.sim.semantics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.automaton.Patience;
+import dev.tidelock.automaton.Effort;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.model.Connector;
@@ -102,7 +102,7 @@ class AgreementTest {
             Sieve sieve = step.sieve(reason);
             String port = ends.get(step.reason(reason)).name();
             Value item = World.item(random);
-            if (sieve != null && !sieve.passes(item, Patience.ENDLESS)) {
+            if (sieve != null && !sieve.passes(item, new Effort())) {
                 cases.count("sifted put came");
                 pending.removeIf(put -> put.port().equals(port) && !served.containsKey(put) && random.nextBoolean());
                 pending.add(new Request(port, "late", item));

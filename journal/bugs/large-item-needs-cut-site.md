@@ -1,0 +1,23 @@
+# A large item made steps within one site wait for another (fixed in part)
+
+**Found by** an independent model tester of the core (`faults/progress/large_item_needs_cut_site.py`).
+
+**How it showed.** Filters at one site sent each item to a near or a far port. All items were for the near one, and had 1.5 MB. While the site was cut off, its reader got nothing. With 100 KB it went on.
+
+**Cause.** Three questions decide who holds an end: whether an item passes a watch's sieve (`Sifting`), which ends a fragment needs (`Survey`), and whose a step is (`Scope`).
+Each has 4 to 10 ms, and if those run out, the higher fragment decides. Reading one such item counted as 11 ms, for each expression.
+
+**Fix.** In each question, the first 8 MiB of large items are read for free, however often (`FreeReading`). So no single item's size can run it out.
+Verdicts on waiting items are kept from one watch to the next (`Siftings`). A sifting goes by counted work, since by the clock a pause of the collector also sent an end up.
+
+**Found on the way.** Before the fix, the new tests never ended. The stack was in `Survey.run`. By reading: a survey that ran out scheduled itself again for a watch on an end
+that it had asked for, which changes nothing. It now waits for the loan. No test shows that change alone.
+
+**Cost.** A turn may parse 8 MiB for one question, where it was 1.3 MB. That was not measured.
+
+**Test.** `LargeItemsTest.localStepsNeedNoSilentRoot`. Its first version could not fail: with no take at the far port, the scripted root watched nothing.
+
+## What remains
+
+A costly filter, such as a pattern over 2 MB, still runs a question out (`LargeItemsTest.norIfTheirFiltersAreCostly`, expected to fail). So should over 8 MiB of new items in one look, though six writers of 2 MB did not.
+The cure is to answer aside. It was not built: the end must be kept from lower steps meanwhile, or those would starve the higher ones.

@@ -1,0 +1,106 @@
+package dev.tidelock.sim.cluster;
+
+import static dev.tidelock.sim.cluster.Loads.MEBIBYTE;
+import static dev.tidelock.sim.cluster.Loads.each;
+import static dev.tidelock.sim.cluster.Loads.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.model.Value;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An item's size neither moves its step to another shard nor gets it lost. */
+class LargeItemsTest {
+    @ParameterizedTest
+    @CsvSource({"value.far, 1", "value.far, 4", "value.far, 6", "value.to.site == 'a', 2", "size(value.pad) < 9, 2"})
+    void localStepsNeedNoSilentRoot(String isFar, int writers) {
+        assertThat(takenWithoutRoot(isFar, writers)).isEqualTo(2 * writers);
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void norIfTheirFiltersAreCostly() {
+        int taken = takenWithoutRoot("value.pad.matches('y+z')", 1);
+
+        assertThatThrownBy(() -> assertThat(taken).isEqualTo(2)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void theRootHandsABacklogBackAfterItsOwnStep() {
+        Lockstep cluster = yard("value.far");
+        for (Service writer : each(6, index -> cluster.open("in", "writer" + index))) {
+            for (int count = 0; count < 4; count++) {
+                writer.put(parcel(cluster.millis()));
+                cluster.run(5);
+            }
+        }
+        Service far = cluster.open("far");
+        far.take();
+        cluster.open("in").put(Value.json("{\"far\":true}"));
+        cluster.run(1500);
+        assertThat(far.completions()).isOne();
+
+        cluster.host(0).paused = true;
+        assertThat(takeSlowly(cluster, 12)).isEqualTo(12);
+    }
+
+    @Test
+    void aStoredItemThatIsTooLargeToPassALossyBecomesADeadLetter() {
+        Lockstep cluster = new Lockstep("""
+                (in, out, o[1..20]) { fifo1(in, m) lossy(m, hub) sync(hub, out)
+                  for i = 1..20 { transformer<"value + '" + i + "'">(hub, x[i]) fifo1(x[i], o[i]) } }""", "");
+        cluster.host(0).engine.admin().limitMemory(20 * MEBIBYTE, 0);
+        Value item = text(1_000_000);
+        cluster.open("out").take();
+        Service writer = cluster.open("in");
+        writer.put(item);
+        cluster.run(50);
+        assertThat(writer.completions()).isOne();
+
+        Service letters = cluster.open("dead-letter");
+        letters.take();
+        cluster.run(50);
+
+        assertThat(letters.completions()).isOne();
+    }
+
+    private static int takenWithoutRoot(String isFar, int count) {
+        Lockstep cluster = yard(isFar);
+        List<Service> writers = each(count, index -> cluster.open("in", "writer" + index));
+        // So the root watches for an item that may go there.
+        cluster.open("far").take();
+        cluster.run(100);
+        cluster.host(0).paused = true;
+        for (int number = 0; number < 2 * count; number++) {
+            writers.get(number % count).put(parcel(number));
+        }
+        int taken = takeSlowly(cluster, 2 * count);
+        assertThat(writers).allMatch(writer -> writer.refusals() == 0);
+        return taken;
+    }
+
+    private static int takeSlowly(Lockstep cluster, int count) {
+        Service reader = cluster.open("near");
+        for (int take = 0; take < count; take++) {
+            cluster.run(50);
+            reader.take();
+        }
+        cluster.run(100);
+        return reader.completions();
+    }
+
+    private static Lockstep yard(String isFar) {
+        return new Lockstep("""
+                (in, other, far, near) {
+                  filter<"%s">(in, f) sync(f, far) filter<"!(%s)">(in, near) sync(other, far)
+                }""".formatted(isFar, isFar), "far=0 in=1 f=1 near=1 other=2");
+    }
+
+    private static Value parcel(long number) {
+        return Value.json(
+                "{\"far\":false,\"to\":{\"site\":\"b\"},\"number\":%d,\"pad\":%s}".formatted(number, text(2_000_000)));
+    }
+}
