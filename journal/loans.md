@@ -220,5 +220,6 @@ that has that request is a new one. These cases add to the bound:
 
 Patience is for a step whose partners never wait together, and is best effort. Once a request has been passed at every end that it lacks, it waits for the rarest of them.
 All its step's ends are then kept from younger steps, for about twice the time that the others usually take. After a wait in vain, the next comes when its age has doubled.
+When its partners have met, a take [claims them for the next step](bugs/two-partner-take-starves.md).
 After one that helped, later requests there claim the same ends at once, for a few round trips, so saturated rivals take equal turns.
 Likewise, a closing request waits one vote's time for a far port whose request has just been dismissed.

@@ -123,6 +123,7 @@ final class Attempts {
         exhausted = !awaitsSearch && !outdated;
         if (exhausted) {
             attempted.and(found);
+            view.waits.rotation.noteOutcome();
         }
         buffers.release(end -> !isAttempted(end.viewIndex));
     }
@@ -179,6 +180,7 @@ final class Attempts {
         }
         ends(step).filter(end -> !found.get(end)).forEach(attempted::clear);
         outdated |= awaitsTurn;
+        view.waits.rotation.noteOutcome();
         hasFiredOwn |= lastWasOwn;
         hasFired = true;
         return true;

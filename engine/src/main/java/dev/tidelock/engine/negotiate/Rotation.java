@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import com.google.common.collect.Sets;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Gives saturated steps equal turns, for {@link Waits}. A wait begins only when its request has been passed, and a nearer rival gets
  * more turns in those gaps. So once a wait has helped, the next request at that end <i>claims</i> the same partners at once, if all of
  * them come back within their round trips. Claims overlap, the oldest wins, and each lapses after those round trips.
+ *
+ * <p>A take whose partners have just met claims them too, for the next step. The search goes by the age of sources, so it may find a
+ * younger rival first.
  */
 final class Rotation {
     private final View view;
@@ -27,6 +31,9 @@ final class Rotation {
 
     /** The ends of each step, by the end whose request claims them. */
     private final Map<LiveEnd, List<Integer>> claims = new LinkedHashMap<>(0);
+
+    /** The claims that last until a step has fired, or none is left. */
+    private final Map<LiveEnd, List<Integer>> met = new LinkedHashMap<>(0);
 
     /** The claimed ends that claim nothing themselves. They wait because of the claims, so their age counts for no step. */
     private final BitSet partners = new BitSet();
@@ -40,7 +47,19 @@ final class Rotation {
     }
 
     boolean isIdle() {
-        return claims.isEmpty();
+        return claims.isEmpty() && met.isEmpty();
+    }
+
+    void claimNextStep(LiveEnd claimant, List<Integer> ends) {
+        met.put(claimant, ends);
+    }
+
+    /** A step is to fire, or none may. */
+    void noteOutcome() {
+        if (!met.isEmpty()) {
+            met.clear();
+            lapse.run();
+        }
     }
 
     IntStream ends() {
@@ -52,10 +71,10 @@ final class Rotation {
         if (timer != null) {
             timer.cancel();
             timer = null;
-            claims.clear();
-            partners.clear();
             view.attempts.reconsider();
         }
+        claims.clear();
+        partners.clear();
         long soonestNanos = Long.MAX_VALUE;
         for (Map.Entry<LiveEnd, List<Integer>> step : helped.entrySet()) {
             long leftNanos = leftNanos(step.getKey().first(), step.getValue());
@@ -65,10 +84,11 @@ final class Rotation {
             }
         }
         if (!claims.isEmpty()) {
-            ends().forEach(partners::set);
-            helped.keySet().forEach(end -> partners.clear(end.viewIndex));
             timer = context.timers.after(soonestNanos, lapse);
         }
+        claims.putAll(met);
+        ends().forEach(partners::set);
+        Sets.union(helped.keySet(), met.keySet()).forEach(end -> partners.clear(end.viewIndex));
     }
 
     /** For each older claim on the step's ends, an end to withhold that stops this step and not the claimant's. */

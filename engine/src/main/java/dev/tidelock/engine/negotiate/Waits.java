@@ -120,10 +120,13 @@ final class Waits {
 
         void proceed() {
             reviseRarest();
-            if (!lane.isFree()
+            boolean isMoot = !lane.isFree()
                     || lane.since > since
-                    || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE)
-                    || isMet()) {
+                    || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE);
+            if (isMoot || isMet()) {
+                if (!isMoot && !lane.end.kind().source()) {
+                    rotation.claimNextStep(lane.end, ends);
+                }
                 if (!delayed.isEmpty()) {
                     helped.put(lane.end, ends);
                 }

@@ -109,6 +109,65 @@ class TwoPartnersTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /** A take needs an item and a reader of its copy. The rival writer for that reader is older than the item, and younger than the take. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', in, other",
+        "'', other, in",
+        "in=0 m=0 rare=0 other=1 audit=2 note=2, in, other",
+        "in=0 m=0 rare=0 other=1 audit=2 note=2, other, in",
+        "in=0 m=0 rare=1 other=0 audit=0 note=0, in, other"
+    })
+    void partnersThatHaveMetServeTheRequestBeforeAnOlderWriter(String placement, String slow, String eager) {
+        Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
+                (in, note, other, rare, audit) {
+                  xrouter(in, other, m) sync(m, rare) sync(m, audit) sync(note, audit)
+                }""", placement);
+        List<Service> rivals = Stream.of("note", eager).map(cluster::open).toList();
+        List<Service> inTurn = Stream.of("audit", slow).map(cluster::open).toList();
+        Service rare = cluster.open("rare");
+        Runnable load = () -> {
+            rivals.forEach(rival -> rival.keepOpen(1));
+            if (cluster.millis() % 200 == 0) {
+                inTurn.get(cluster.millis() % 400 == 0 ? 0 : 1).keepOpen(1);
+            }
+        };
+        for (int takes = 1; takes <= 3; takes++) {
+            cluster.run(1070, load);
+            rare.keepOpen(1);
+            cluster.run(3000, load);
+            assertThat(rare.completions()).isEqualTo(takes);
+        }
+        assertThat(rivals).allMatch(rival -> rival.longestGapMillis(0) < 1500);
+    }
+
+    /** Expected to fail, as the README's known issues say. */
+    @Test
+    void evenIfThatWriterSharesTheItemsPort() {
+        Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
+                (in, other, rare, audit) {
+                  filter<"value == 1">(in, q) filter<"value == 2">(in, audit)
+                  xrouter(q, other, m) sync(m, rare) sync(m, audit)
+                }""", "");
+        Service notes = cluster.open("in", "notes");
+        Service items = cluster.open("in", "items");
+        Service other = cluster.open("other");
+        Service audit = cluster.open("audit");
+        Service rare = cluster.open("rare");
+        cluster.run(20_000, () -> {
+            rare.keepOpen(1);
+            other.keepOpen(1);
+            notes.keepOpen(1, Service.item(2));
+            if (cluster.millis() % 400 == 0) {
+                audit.keepOpen(1);
+            } else if (cluster.millis() % 200 == 0) {
+                items.keepOpen(1, Service.item(1));
+            }
+        });
+        assertThat(List.of(notes, items)).allMatch(writer -> writer.completions() > 0);
+        assertThatThrownBy(() -> assertThat(rare.completions()).isPositive()).isInstanceOf(AssertionError.class);
+    }
+
     /** A take needs a truck and an order of 3. Other orders come between them, and are dropped, refused or read elsewhere. */
     @ParameterizedTest
     @CsvSource({
