@@ -4,10 +4,13 @@
 A library's reader waits behind a proxy, which ends the connection. The reader needs 0.3 s for the next. An item put
 meanwhile must reach the reader. With `--way dead` the reader is killed, and a timed put or its repeat must complete
 within 2 s. With `--way http` the reader has no library, and repeats its take. With `--control` the connection stays.
+With `--way purge` an empty buffer is purged just after the reset, and with `--way stop` the leader is stopped as
+planned. The reader then needs 0.6 s.
 """
 
 import signal
 import time
+from functools import partial
 
 from harness import services
 from harness.cluster import Cluster, Verdict, background, finish, options, run
@@ -34,12 +37,17 @@ def over_http(c: Cluster, control: bool) -> Verdict:
 
 
 def case() -> Verdict:
-    given = options(way=("library", "dead", "http"), control=False)
-    with Cluster(1, heap="512m") as c:
-        c.deploy("tap", "(in, out) { lossy(in, out) }")
+    given = options(way=("library", "dead", "http", "purge", "stop"), control=False)
+    with Cluster(3 if given.way == "stop" else 1, heap="512m") as c:
+        c.deploy("tap", "(in, out, a, b) { lossy(in, out) fifo<5>(a, b) }")
+        (buffer,) = c.call("inspect", {"connector": "tap"}).check().body["buffers"]
+        purge = partial(c.call, "purge", {"connector": "tap", "buffer": buffer["name"]})
+        if given.way == "purge":
+            purge().check()  # The first is slow.
         if given.way == "http":
             return over_http(c, given.control)
-        proxy = Proxy(c.servers[0].address)
+        leader = c.leader("tap")
+        proxy = Proxy(c.servers[leader].address)
         reader = services.start(c, services.command(c, "python", READER), addresses=proxy.address)
         services.hear(reader)
         time.sleep(1)
@@ -56,10 +64,18 @@ def case() -> Verdict:
         if not given.control:
             proxy.end_connections()
         time.sleep(0.05)
-        putting = background(lambda: c.put("tap/in", "writer", 1, "item"))
-        time.sleep(0.25)
+
+        def put_after_upkeep() -> None:
+            if given.way == "purge":
+                purge().check()
+            elif given.way == "stop":
+                c.fail("terminate", leader)
+            c.put("tap/in", "writer", 1, "item", (leader + 1) % c.size).check()
+
+        putting = background(put_after_upkeep)
+        time.sleep(0.25 if given.way == "library" else 0.55)
         reader.send_signal(signal.SIGCONT)
-        putting.result().check()
+        putting.result()
         heard = finish(reader, 20).check().out.strip()
     return heard.startswith("Completed"), f"the reader got {heard}"
 

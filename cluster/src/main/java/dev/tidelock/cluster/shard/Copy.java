@@ -35,13 +35,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -168,23 +166,21 @@ public final class Copy implements LocalCopy {
 
     /** Gives the lead away once the log names the streams that this will redirect, so that the successor waits for them, or else fails. */
     CompletableFuture<Void> handOver(String next) {
-        return handOver(next, named -> named.orTimeout(HANDOVER_PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+        return handOver(next, HANDOVER_PATIENCE, false);
     }
 
     /** For a server that cannot go on leading. After that time it hands over anyway, which for its streams is then like a failover. */
     CompletableFuture<Void> handOverWithin(String next, Duration limit) {
-        return handOver(next, named -> named.completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS));
+        return handOver(next, limit, true);
     }
 
-    private CompletableFuture<Void> handOver(String next, UnaryOperator<CompletableFuture<Boolean>> limited) {
+    private CompletableFuture<Void> handOver(String next, Duration limit, boolean urgent) {
         EngineHost current = host();
         Server successor = context.view().get().server(next);
         if (current == null || successor == null) {
             return group().transferLeadership(next);
         }
-        return limited.apply(current.beginHandover(successor))
-                .thenComposeAsync(_ -> group().transferLeadership(next))
-                .whenComplete((_, _) -> current.endHandover());
+        return current.handOver(successor, limit, urgent, () -> group().transferLeadership(next));
     }
 
     StateMachine machine() {

@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -297,14 +299,15 @@ public final class EngineHost implements Leadership {
         return () -> successorListeners.remove(listener);
     }
 
-    /** See {@link Engine#beginHandover}. */
-    CompletableFuture<Boolean> beginHandover(Server successor) {
+    /** Runs the transfer once the log names the streams. If that takes longer than the limit, only an urgent one goes ahead. */
+    CompletableFuture<Void> handOver(
+            Server successor, Duration limit, boolean urgent, Supplier<CompletableFuture<Void>> transfer) {
         announceSuccessor(successor);
-        return ask((leader, answer) -> leader.beginHandover(() -> answer.complete(true)));
-    }
-
-    void endHandover() {
-        submit(0, Engine::endHandover);
+        CompletableFuture<Boolean> named = ask((leader, answer) -> leader.beginHandover(() -> answer.complete(true)));
+        CompletableFuture<Boolean> due = urgent
+                ? named.completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS)
+                : named.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
+        return due.thenComposeAsync(_ -> transfer.get()).whenComplete((_, _) -> submit(0, Engine::endHandover));
     }
 
     void announceSuccessor(Server successor) {

@@ -1,10 +1,12 @@
 package dev.tidelock.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.PortName;
+import dev.tidelock.cluster.Server;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Caller;
@@ -20,14 +22,18 @@ import dev.tidelock.net.ServerLoop;
 import dev.tidelock.replication.Appender;
 import dev.tidelock.replication.Group;
 import dev.tidelock.treo.Treo;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,6 +54,7 @@ class EngineHostTest {
 
     private final BlockingQueue<Appended> log = new LinkedBlockingQueue<>();
     private final CountDownLatch unanswered = new CountDownLatch(PUTS);
+    private final CountDownLatch transferred = new CountDownLatch(1);
     private final EngineHost host = hostOfQueue();
 
     @Test
@@ -98,6 +105,40 @@ class EngineHostTest {
 
         first.completion().completed(true);
         taken.await();
+    }
+
+    @Test
+    void aHandoverWaitsUntilTheLogNamesTheStreams() throws InterruptedException {
+        CompletableFuture<Void> handover = handOver(Duration.ofHours(1), false);
+        Appended first = log.take();
+        assertThat(transferred.await(500, TimeUnit.MILLISECONDS)).isFalse();
+
+        first.completion().completed(true);
+        while (!transferred.await(10, TimeUnit.MILLISECONDS)) {
+            Optional.ofNullable(log.poll()).ifPresent(next -> next.completion().completed(true));
+        }
+        handover.join();
+    }
+
+    @Test
+    void aPlannedHandoverThatCannotSaveInTimeIsCalledOff() {
+        assertThatThrownBy(handOver(Duration.ofMillis(100), false)::join).hasCauseInstanceOf(TimeoutException.class);
+        assertThat(transferred.getCount()).isOne();
+        assertThat(host.ended()).isFalse();
+    }
+
+    @Test
+    void anUrgentOneGoesAhead() {
+        handOver(Duration.ofMillis(100), true).join();
+        assertThat(transferred.getCount()).isZero();
+    }
+
+    private CompletableFuture<Void> handOver(Duration limit, boolean urgent) {
+        host.start();
+        return host.handOver(new Server("b1", "b", "machine", "grpc", "http", "127.0.0.1:1", 0), limit, urgent, () -> {
+            transferred.countDown();
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     private void put(int writer) {

@@ -16,9 +16,12 @@ import java.util.concurrent.TimeUnit;
 final class AwaitedClients {
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** In place of a {@link #hash}, for clients of which not even the names are known. It too is above any lane. */
+    private static final int ANYONE = (1 << 30) - 1;
+
     private final PortEnd port;
 
-    /** Of each client that the log names, or that may be redialling. */
+    /** Of each client that the log names. */
     private final Map<ClientLane, Absence> leases = new HashMap<>(0);
 
     /** With the last seq that each is known to have asked for, or 1. */
@@ -62,11 +65,21 @@ final class AwaitedClients {
         }
     }
 
-    /** The client has died, or is about to be back. The log does not name it, or a dead one would cost the next leader a whole lease. */
+    /** The client has died, or is about to be back. Its note is of another kind, or a dead one would cost the next leader a whole lease. */
     void awaitRedial(ClientLane lane, long lastSeq) {
         if (port.canBeReason() && !isBack(lane, lastSeq)) {
+            lane.setNote(Effect.Note.REDIALLING, Math.max(lastSeq, lane.note(Effect.Note.REDIALLING)));
             leases.computeIfAbsent(lane, _ -> new Absence(port.region.context, REDIAL_NANOS, () -> end(lane)));
             noteAbsent(lane, lastSeq);
+        } else if (!contains(lane)) {
+            lane.setNote(Effect.Note.REDIALLING, 0);
+        }
+    }
+
+    /** The port begins to save for a successor. If a change of leader has just erased what waited here, that awaits the repeats. */
+    void expectErased() {
+        if (port.region.context.isNewlyInherited(port.beganNanos, REDIAL_NANOS)) {
+            port.region.part.write(new Effect.Note(port.store.index(), ANYONE, Effect.Note.PARKED, 1));
         }
     }
 
@@ -87,6 +100,9 @@ final class AwaitedClients {
         if (lane.note(Effect.Note.AWAITED) != 0) {
             await(lane, 1);
         }
+        if (lane.note(Effect.Note.REDIALLING) != 0) {
+            awaitRedial(lane, lane.note(Effect.Note.REDIALLING));
+        }
     }
 
     /** It is above the number of any lane. */
@@ -97,7 +113,9 @@ final class AwaitedClients {
     void restoreParked() {
         for (Effect.Note note : List.copyOf(port.store.generations().notes())) {
             if (note.kind() == Effect.Note.PARKED) {
-                parked.put(note.lane(), new Absence(port.region.context, () -> endParked(note.lane())));
+                long leaseNanos = note.lane() == ANYONE ? REDIAL_NANOS : Absence.LEASE_NANOS;
+                parked.put(note.lane(), new Absence(port.region.context, leaseNanos, () -> endParked(note.lane())));
+                port.noteAwaited();
             }
         }
         port.lanes().forEach(this::noteOpening);
@@ -150,6 +168,7 @@ final class AwaitedClients {
         if (!leases.isEmpty() && leases.containsKey(lane) && lane.part.isOpen()) {
             remove(lane);
             lane.setNote(Effect.Note.AWAITED, 0);
+            lane.setNote(Effect.Note.REDIALLING, 0);
             lane.part.noteActivity();
             lane.forgetIfBlank();
         }

@@ -113,6 +113,9 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
         if (canBeReason()) {
             return true;
         }
+        if (all && !savesForSuccessor) {
+            awaited.expectErased();
+        }
         savesForSuccessor = all;
         return lanes().stream().allMatch(ClientLane::saveForSuccessor);
     }

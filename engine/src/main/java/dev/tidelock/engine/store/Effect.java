@@ -118,6 +118,9 @@ public sealed interface Effect {
         /** A digest of the saved requests for which that token was noted. */
         public static final int TOKEN_REQUESTS = 3;
 
+        /** While a client whose connection was closed may be redialling, the last seq that it had asked for. */
+        public static final int REDIALLING = 4;
+
         /** The last seq that a client has asked for before it could have a lane. In place of that, the note has a hash of its name. */
         public static final int PARKED = 7;
 

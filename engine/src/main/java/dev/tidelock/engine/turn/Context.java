@@ -140,6 +140,12 @@ public final class Context {
         return foundNanos == electedNanos ? vacantSinceNanos.orElse(foundNanos) : foundNanos;
     }
 
+    /** Whether what began at that time was found in the log, and clients have had less than so long to reach it since. */
+    public boolean isNewlyInherited(long beganNanos, long withinNanos) {
+        return beganNanos == electedNanos
+                && Math.min(nowNanos - electedNanos, host.door().openNanos()) < withinNanos;
+    }
+
     /** Whether no later leader can draw a step id that this one has. */
     public boolean areStepIdsSaved() {
         return isSaved(journal.reservingRecord);
