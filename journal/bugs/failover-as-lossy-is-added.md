@@ -8,6 +8,8 @@
 
 **Cost.** That second, only after such a change of leader. Release 0.4.0 keeps the note and ignores it.
 
+**Failed attempt.** A port first counted as inherited if it began at the time of the election. `ChangeTest` showed that a new one can too.
+
 **Not chosen.** A whole lease would hold a tap's writers for 10 s after a failover. Awaiting only the known clients would miss a new one.
 
 **Left.** A reader that needs longer (`UnheardTakeTest`, expected to fail). See the [attempts](../unheard-takes.md#attempts).

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.store.Effect;
+import dev.tidelock.engine.turn.Context;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,10 @@ final class AwaitedClients {
 
     /** The port begins to save for a successor. If a change of leader has just erased what waited here, that awaits the repeats. */
     void expectErased() {
-        if (port.region.context.isNewlyInherited(port.beganNanos, REDIAL_NANOS)) {
+        Context context = port.region.context;
+        long openNanos =
+                Math.min(context.nowNanos - port.beganNanos, context.host.door().openNanos());
+        if (port.inherited && openNanos < REDIAL_NANOS) {
             port.region.part.write(new Effect.Note(port.store.index(), ANYONE, Effect.Note.PARKED, 1));
         }
     }

@@ -58,6 +58,9 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     /** When this leader took the port up. */
     final long beganNanos = region.context.nowNanos;
 
+    /** Whether an earlier leader had it. */
+    final boolean inherited = region.context.takingOver;
+
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
 

@@ -104,6 +104,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 recover(part);
             }
         }
+        context.takingOver = false;
         keepLinks();
     }
 

@@ -81,6 +81,9 @@ public final class Context {
     /** See {@link dev.tidelock.engine.Engine#noteVacancy}. */
     public OptionalLong vacantSinceNanos = OptionalLong.empty();
 
+    /** While this leader starts the parts that it found in the log. */
+    public boolean takingOver = true;
+
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();
         this.term = term;
@@ -138,12 +141,6 @@ public final class Context {
     /** The latest time at which anything can have been saved that was found in the log at this one. */
     public long savedBy(long foundNanos) {
         return foundNanos == electedNanos ? vacantSinceNanos.orElse(foundNanos) : foundNanos;
-    }
-
-    /** Whether what began at that time was found in the log, and clients have had less than so long to reach it since. */
-    public boolean isNewlyInherited(long beganNanos, long withinNanos) {
-        return beganNanos == electedNanos
-                && Math.min(nowNanos - electedNanos, host.door().openNanos()) < withinNanos;
     }
 
     /** Whether no later leader can draw a step id that this one has. */
