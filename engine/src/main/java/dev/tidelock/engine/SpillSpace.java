@@ -24,7 +24,7 @@ public interface SpillSpace {
     /** How many bytes of values may stay in the heap. */
     long limitBytes();
 
-    /** Any thread may call. Returns how any thread gets the bytes back, or null if they cannot be kept. */
+    /** Returns how any thread gets the bytes back, or null if they cannot be kept. */
     @Nullable
     Supplier<ByteString> spill(ByteString bytes);
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one copy's spilled values in files without names. They are no part of what is saved, since a start makes them again from the
- * log. The collector closes one, and so frees its space, once no value refers to it.
+ * log. The collector closes one, and so frees its space, once no value refers to it. One thread at a time may spill.
  */
 final class SpillFiles implements SpillSpace {
     private static final Logger LOG = LoggerFactory.getLogger(SpillFiles.class);
@@ -46,7 +46,7 @@ final class SpillFiles implements SpillSpace {
     }
 
     @Override
-    public synchronized @Nullable Supplier<ByteString> spill(ByteString bytes) {
+    public @Nullable Supplier<ByteString> spill(ByteString bytes) {
         byte[] content = bytes.toByteArray();
         try {
             RandomAccessFile file = fileWithRoom();

@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.store.TableRow;
-import dev.tidelock.engine.store.TableRows;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,9 +141,6 @@ final class Join implements Kind {
     /** A search on another thread may look into it. */
     private final Map<String, Line> lines = new ConcurrentHashMap<>();
 
-    /** The open groups that are in none of the {@link #lines} yet. */
-    private volatile @Nullable ShelvedKeys shelved;
-
     /** The inlets' items, in the order of their steps. */
     private final List<Arrival> arrivals = new ArrayList<>();
 
@@ -167,51 +162,18 @@ final class Join implements Kind {
         inlets = List.copyOf(table.queues.subList(0, definition.inputs()));
         out = new Outlet("out", table.queues.get(inlets.size()), new ArrayDeque<>(0));
         late = new Outlet("late", table.queues.get(inlets.size() + 1), new ArrayDeque<>(0));
-        TableRows rows = table.store.rows();
-        if (rows.hasShelves()) {
-            setShelved(new ShelvedKeys(rows, table.cursor, row -> !isClosed(row)));
-            rows.inHeap().forEach(row -> line(row.key));
-        } else {
-            rows.stream().filter(row -> !isClosed(row)).forEach(row -> reopen(lines, row));
-        }
-        rows.stream()
+        table.store.rows().stream().filter(row -> !isClosed(row)).forEach(row -> {
+            Line line = open(row.id, row.key);
+            for (int item = 0; item < row.itemCount(); item++) {
+                line.fill((int) row.mark(item), line.last);
+            }
+        });
+        table.store.rows().stream()
                 .filter(Join::isClosed)
                 .sorted(Comparator.comparingLong(row -> -row.timeNanos))
                 .forEach(row -> outletOf(row).closed.add(row.id));
         restoreArrivals();
         countGroups();
-    }
-
-    private static void reopen(Map<String, Line> lines, TableRow row) {
-        Line line = open(lines, row.id, row.key);
-        for (int item = 0; item < row.itemCount(); item++) {
-            line.fill((int) row.mark(item), line.last);
-        }
-    }
-
-    private void setShelved(ShelvedKeys rest) {
-        shelved = rest.size() == 0 ? null : rest;
-        table.noteUnindexed(rest.size());
-    }
-
-    private @Nullable Line line(String key) {
-        ShelvedKeys rest = shelved;
-        if (rest != null && !lines.containsKey(key)) {
-            rest.take(key, row -> reopen(lines, row));
-            setShelved(rest);
-        }
-        return lines.get(key);
-    }
-
-    /** As {@link #line}, for any thread. It may lack the groups in its middle. */
-    private @Nullable Line glanceAt(String key) {
-        ShelvedKeys rest = shelved;
-        if (rest == null || lines.containsKey(key)) {
-            return lines.get(key);
-        }
-        Map<String, Line> own = new HashMap<>();
-        rest.ends(key).forEach(row -> reopen(own, row));
-        return own.get(key);
     }
 
     /** An item with no stored place is newer than all that have one. */
@@ -373,7 +335,7 @@ final class Join implements Kind {
     }
 
     private boolean isAwaited(int input, Supplier<String> key) {
-        Line line = isCrowded() || table.pager.isBehind() ? null : glanceAt(key.get());
+        Line line = isCrowded() || table.pager.isBehind() ? null : lines.get(key.get());
         if (line == null || line.lacking(input) == null) {
             return false;
         }
@@ -434,7 +396,7 @@ final class Join implements Kind {
     }
 
     private Stream<TableRow> rowsOf(String key) {
-        Line line = line(key);
+        Line line = lines.get(key);
         return line == null
                 ? Stream.empty()
                 : Stream.iterate(line.first, Objects::nonNull, group -> group.next)
@@ -475,12 +437,12 @@ final class Join implements Kind {
 
     private void add(int input, Value item) {
         String key = keys.of(item);
-        Line line = line(key);
+        Line line = lines.get(key);
         Group group = line == null ? null : line.lacking(input);
         if (inlets.size() == 1) {
             out.queue.add(table.render(text(key, new long[] {input}, List.of(item))));
         } else if (line == null || group == null) {
-            Line opened = open(lines, table.cursor, key);
+            Line opened = open(table.cursor, key);
             opened.fill(input, opened.last);
             table.put(new TableRow(table.cursor++, key, table.nowNanos(), new long[] {input}, List.of(item)), 0);
         } else {
@@ -519,7 +481,7 @@ final class Join implements Kind {
         table.drop(row.id);
     }
 
-    private static Line open(Map<String, Line> lines, long id, String key) {
+    private Line open(long id, String key) {
         Group group = new Group(id);
         Line line = lines.computeIfAbsent(key, _ -> new Line(group));
         if (line.last.id != id) {
@@ -530,7 +492,7 @@ final class Join implements Kind {
     }
 
     private void removeOldest(String key) {
-        Line line = requireNonNull(line(key));
+        Line line = requireNonNull(lines.get(key));
         if (line.first.next == null) {
             lines.remove(key);
         } else {

@@ -153,7 +153,7 @@ final class RowPager extends Occupant.Paged {
     }
 
     private boolean isWorthEvicting() {
-        return store.heapItemBytes() > heapBytes() / LEAST_PART_EVICTED;
+        return store.heapItemBytes() > store.rowHeapBytes() / LEAST_PART_EVICTED;
     }
 
     private long keptBytes() {

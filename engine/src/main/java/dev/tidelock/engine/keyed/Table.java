@@ -50,7 +50,6 @@ final class Table {
 
     private boolean arrearsAreUnsaved;
     private boolean changed;
-    private int unindexedRows;
 
     /** @param wake has the kind run again */
     Table(KeyedStore store, LivePart part, List<Queue> queues, Runnable wake) {
@@ -214,16 +213,8 @@ final class Table {
                 face, nowNanos(), store.tally().surplus(), store.tally().cursor()));
     }
 
-    /** So many of the rows are on shelves, and have no objects in the kind either. Only their items' sizes count. */
-    void noteUnindexed(int rows) {
-        unindexedRows = rows;
-        weigh();
-    }
-
     private void weigh() {
-        long meanBytes = (store.rowHeapBytes() - store.heapItemBytes())
-                / Math.max(1, store.rows().size());
-        var _ = pager.weigh(store.rowHeapBytes() - unindexedRows * meanBytes);
+        var _ = pager.weigh(store.rowHeapBytes());
     }
 
     private void write(Effect effect) {

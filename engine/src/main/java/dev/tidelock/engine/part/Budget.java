@@ -181,10 +181,10 @@ public final class Budget {
                 usedBytes,
                 Math.max(usedBytes, mostBytes - Math.max(0, whole.usedBytes() - usedBytes)),
                 keyed.stream()
-                        .filter(rows -> rows.unshelvedBytes() > 0)
+                        .filter(rows -> rows.excessBytes() > 0)
                         .collect(Collectors.toMap(
                                 rows -> rows.buffer.name(),
-                                rows -> (double) rows.unshelvedBytes() / Math.max(1, mostBytes))));
+                                rows -> (double) rows.excessBytes() / Math.max(1, mostBytes))));
     }
 
     Pool pool(Kind kind) {

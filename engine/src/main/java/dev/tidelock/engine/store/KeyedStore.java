@@ -156,14 +156,12 @@ public final class KeyedStore {
         return rowHeapBytes;
     }
 
-    /** What its rows would take back from their shelves, or 0 without any. They share no objects with a leader's index, so it is half as much again. */
-    public long unshelvedBytes() {
+    /**
+     * What running it would take of a heap that its rows do not fit, and otherwise 0. A leader indexes every row, and may bring each back
+     * from its shelf. Those share no objects with the index, so they take half as much again.
+     */
+    public long excessBytes() {
         return rows.hasShelves() ? bareRowBytes * 3 / 2 : 0;
-    }
-
-    /** What running it would take of a heap that its rows do not fit, and otherwise 0. A join has no objects for the groups that it has yet to touch. */
-    long excessBytes() {
-        return definition instanceof Primitive.Join ? unshelvedBytes() / 4 : unshelvedBytes();
     }
 
     /** The sizes of the rows' items that are not paged out. */

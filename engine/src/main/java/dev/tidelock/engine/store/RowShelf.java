@@ -23,10 +23,6 @@ final class RowShelf {
     /** Rows are read in any order, so each read must cost little. */
     private static final int WRITTEN_BYTES = 8 << 10;
 
-    private static final int MOST_PART_CHANGED = 8;
-
-    final SpillSpace space;
-
     private final List<TableRow> written;
     private final int count;
 
@@ -35,8 +31,7 @@ final class RowShelf {
 
     private final NavigableMap<Long, TableRow> newer = new TreeMap<>();
 
-    private RowShelf(SpillSpace space, List<TableRow> written, int count) {
-        this.space = space;
+    private RowShelf(List<TableRow> written, int count) {
         this.written = written;
         this.count = count;
     }
@@ -49,24 +44,14 @@ final class RowShelf {
             record.write(new Effect.Row(0, rows.next(), 0));
         }
         Supplier<ByteString> file = Shelf.keep(record.finish(), space);
-        return new RowShelf(space, new Rebuilt<>(() -> read(file.get())), count);
+        return new RowShelf(new Rebuilt<>(() -> read(file.get())), count);
     }
 
     RowShelf copy() {
-        RowShelf copy = onDisk();
+        RowShelf copy = new RowShelf(written, count);
+        copy.outdated.or(outdated);
         copy.newer.putAll(newer);
         return copy;
-    }
-
-    RowShelf onDisk() {
-        RowShelf copy = new RowShelf(space, written, count);
-        copy.outdated.or(outdated);
-        return copy;
-    }
-
-    /** If so, it is to be written again, since a leader has no other way to get its rows out of the heap. */
-    boolean hasChangedMuch() {
-        return newer.size() > count / MOST_PART_CHANGED;
     }
 
     long lastWrittenId() {

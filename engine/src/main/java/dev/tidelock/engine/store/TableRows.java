@@ -61,7 +61,7 @@ public final class TableRows {
         return Stream.concat(shelves.values().stream().flatMap(RowShelf::stream), inArray());
     }
 
-    public Stream<TableRow> inHeap() {
+    Stream<TableRow> inHeap() {
         return Stream.concat(shelves.values().stream().flatMap(RowShelf::inHeap), inArray());
     }
 
@@ -77,19 +77,14 @@ public final class TableRows {
         return copy;
     }
 
-    /** The rows that are not {@link #inHeap}, as they are now. Any thread may read them. */
-    public TableRows onDisk() {
-        TableRows copy = new TableRows();
-        shelves.forEach((lastId, shelf) -> copy.shelves.put(lastId, shelf.onDisk()));
-        copy.shelvedSize = size() - (int) inHeap().count();
-        return copy;
-    }
-
     /** Shelves whose rows have changed are written again. */
     void shelve(SpillSpace space) throws IOException {
         for (long lastId : List.copyOf(shelves.keySet())) {
-            if (requireNonNull(shelves.get(lastId)).inHeap().findAny().isPresent()) {
-                writeAgain(lastId);
+            RowShelf shelf = requireNonNull(shelves.get(lastId));
+            if (shelf.inHeap().findAny().isPresent()) {
+                Map<Long, RowShelf> again = write(shelf.stream().iterator(), space);
+                shelves.remove(lastId);
+                shelves.putAll(again);
             }
         }
         if (size >= Shelf.FEWEST) {
@@ -99,13 +94,6 @@ public final class TableRows {
             start = end;
             closeGaps();
         }
-    }
-
-    private void writeAgain(long lastId) throws IOException {
-        RowShelf shelf = requireNonNull(shelves.get(lastId));
-        Map<Long, RowShelf> again = write(shelf.stream().iterator(), shelf.space);
-        shelves.remove(lastId);
-        shelves.putAll(again);
     }
 
     private static Map<Long, RowShelf> write(Iterator<TableRow> rows, SpillSpace space) throws IOException {
@@ -133,13 +121,6 @@ public final class TableRows {
         if (shelf != null) {
             TableRow replaced = shelf.put(row);
             shelvedSize += replaced == null ? 1 : 0;
-            try {
-                if (shelf.hasChangedMuch()) {
-                    writeAgain(requireNonNull(shelves.ceilingKey(row.id)));
-                }
-            } catch (IOException _) {
-                // The space has reported it, and the next change tries again.
-            }
             return replaced;
         }
         int place = search(row.id);

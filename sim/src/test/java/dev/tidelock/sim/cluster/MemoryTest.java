@@ -10,7 +10,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.Admin;
@@ -165,7 +164,17 @@ class MemoryTest {
         admin.limitMemory(50_000, 0);
         assertThat(admin.space(1).canHandOver(_ -> true)).isTrue();
 
-        cluster.spillSpace = spillingPast(4000);
+        cluster.spillSpace = new SpillSpace() {
+            @Override
+            public long limitBytes() {
+                return 4000;
+            }
+
+            @Override
+            public Supplier<ByteString> spill(ByteString bytes) {
+                return () -> bytes;
+            }
+        };
         cluster.restart(0);
         admin = cluster.host(0).engine.admin();
         admin.limitMemory(50_000, 0);
@@ -175,39 +184,19 @@ class MemoryTest {
         assertThat(admin.space(1).canHandOver(_ -> true)).isTrue();
     }
 
-    /** The join is full, so only partners get in. With few keys, each has many groups. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 7, 1000})
-    void aJoinWhoseIndexWouldNotFitCompletesItsGroupsInOrder(int keys) throws IOException {
-        Lockstep cluster = new Lockstep(
-                "(in[1..3], out, late) { join<\"value % " + keys + "\", \"1m\", 1000>(in[1..3], out, late) }", "");
-        cluster.spillSpace = spillingPast(4000);
-        cluster.partMemory = withRoomFor(150_000);
-        for (int input = 1; input <= 3; input++) {
-            int count = 1200 - 200 * input;
-            Service writer = cluster.open("in[" + input + "]");
-            IntStream.range(0, count).forEach(item -> writer.put(Value.json("" + item)));
-            cluster.runUntil(5000, () -> writer.completions() == count);
-            cluster.restart(0);
-        }
-        cluster.run(61_000);
-
-        Service out = cluster.open("out");
-        Service late = cluster.open("late");
-        IntStream.range(0, 1000).forEach(group -> (group < 600 ? out : late).take());
-        cluster.runUntil(5000, () -> out.completions() + late.completions() == 1000);
-        assertThat(Iterables.concat(out.taken, late.taken))
-                .containsExactlyElementsOf(IntStream.range(0, 1000)
-                        .mapToObj(item -> Value.json("{\"key\":%d,\"items\":[%d,%d,%d]}"
-                                .formatted(item % keys, item, item < 800 ? item : null, item < 600 ? item : null)))
-                        .toList());
-    }
-
     @Test
     void aPartThatDoesNotFitSleepsWithItsItemsAndCanBeFrozenAndCounted() {
         Lockstep cluster = new Lockstep("(in, out) { fifo<10>(in, out) }", "");
         fill(cluster, "in", 2);
-        cluster.partMemory = withRoomFor(-1);
+        cluster.partMemory = new PartMemory() {
+            @Override
+            public boolean admit(Part part, long excessBytes) {
+                return false;
+            }
+
+            @Override
+            public void release(Part part) {}
+        };
         cluster.elect(0);
         assertThat(cluster.open("out").hears()).containsExactly("TOO_MANY");
 
@@ -767,32 +756,6 @@ class MemoryTest {
         assertThat(in.hears()).hasSize(completes ? 1 : 0);
         in.session.close();
         return new WeakReference<>(in);
-    }
-
-    private static SpillSpace spillingPast(long limitBytes) {
-        return new SpillSpace() {
-            @Override
-            public long limitBytes() {
-                return limitBytes;
-            }
-
-            @Override
-            public Supplier<ByteString> spill(ByteString bytes) {
-                return () -> bytes;
-            }
-        };
-    }
-
-    private static PartMemory withRoomFor(long mostExcessBytes) {
-        return new PartMemory() {
-            @Override
-            public boolean admit(Part part, long excessBytes) {
-                return excessBytes <= mostExcessBytes;
-            }
-
-            @Override
-            public void release(Part part) {}
-        };
     }
 
     private static Lockstep limited(String definition, String placement) {
