@@ -354,3 +354,27 @@ These were checked by a model that did not write them, by reading alone. No row 
 | `proxy_reset_passes_priority` (29a93cfe) | **Weaker without justification** for Python and TypeScript: 8 puts, down from 12, fit one of their messages of 1 MiB, and the bug needs several. As strict for Java, which its row now runs. |
 | `LoneSeedTest`, `IdleReaderTest`, `PartwayItemsTest`, `guards.txt` | Stricter, by new cases. |
 | `CensusTest`, `RoomTest`, `Catalogs`, `Lockstep`, `Machine` | As strict. They follow signatures, or keep their defaults. |
+
+## From 850a96c4 to f3a60af5
+
+A model that wrote none of these read them. One more, a larger `change_of_sleeping_join_kills_servers --tools`, was undone with its fix.
+
+| Change | Verdict |
+|---|---|
+| `RefusalOracle`, `RegionReference` (2eb5b6a4) | **Weaker, with reason.** A joint step no longer counts if another of its unrelated parts is allowed alone, and all that part's ends were used meanwhile. By rule 4 of semantics.md that part may fire alone, which leaves the request no step, so the old oracle was wrong. Connected steps are judged as before. Slack: "used" means by any step, and for ports it has no upper bound in time. No test shows that the oracle still objects when the ends were not used. |
+| `SimulationTest`, 5 seeds; `TinyLimitsTest` | Stricter: assumptions became assertions. Two of the seeds pass through the oracle's change, not through a fix. |
+| `Ordeal`: up to 30,000 witnesses, from 1,000 | More lenient, and sound: each witness is a true run of the reference, so a fate that one shows is legal. |
+| `Ordeal`: `morePlaces` | The old test has 0. The new one accepts witnesses whose fifos have 3 more places, so it can miss a fate that only capacity forbids. |
+| `Ordeal`, `Meeting`, `Career`, `Reenactment`, `Sighting` | Stricter: meetings are claims too. The old test's floor (a quarter carried) stays. |
+| `Sketch` | As strict: `aroundQueue` makes the same random draws. |
+| The same script: "died before the change" | Kept for the old ways. In the control, such a death now fails the case. |
+| `narrow_link`, `proxy_reset_*` | As strict: same pace, and an end is now passed on by `shutdown`. `proxy_reset_passes_priority` has 12 puts for 8, which is stricter. |
+| `closed_put_stays_at_old_server`, `close_behind_upload_leaves_put` | As strict. The first sleeps 0.2 s more before the close, and the 3 s and 6 s after it stay. The first is `manual`, so CI does not run it. |
+| `edited_flag_skews_join`, deleted | The same as `wider_fork_skews_join --way flag`, which is in cases.txt and guards.txt. |
+| Users of `failed_jobs`, `keyed_sums`, `slow_redirect`, `lone_server` | Same workloads, times and verdicts. |
+| Users of `Secured` | As strict. Two now get `{}` for a broken connection, where they raised. Their verdicts still need the right values. One socket timeout is 60 s for 90 s, on a call whose server is killed after 4 s. |
+| `table_lookup_drops_first_item` | Same verdict. The old way gained an identity transformer, so its connector is not quite the original. |
+| New ways of `bad_item_wedges_cell`, `large_step_costs_lossy_items`, `wider_fork_skews_join` and four scripts in operations/ | The old ways are unchanged. |
+| cases.txt | No row went from `fixed` to `open` or `manual`. New `open` rows are new variants. Only the two rows above were replaced. |
+| `test_endings.py` | Same assertions. The stand-in now says that it withdraws, and a new test covers one that does not. |
+| `FormerNamesTest`, `MemoryTest`, `UpkeepTest`, `InnerStepsTest`, `BacklogCopyTest`, `JudgeTest`, `RepairPlanTest`, `DemotionTest`, `AgreementTest`, `StubShard`, `Operator`, `Samples` | Shared set-up or new signatures. All old cases and limits stay. |

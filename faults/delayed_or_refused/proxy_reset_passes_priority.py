@@ -4,7 +4,8 @@
 
 A writer behind a proxy has 12 high puts of 100 kB saved, and 12 low puts are saved too. The proxy ends the connection,
 and the writer is back after 0.3 s. Meanwhile a reader asks for 24 items. The high ones must all come first. With
-`--bytes 100` they fit one message. With `--control` the connection stays.
+`--bytes 100` they fit one message. With `--way late` the link has 2 Mbit/s, and the proxy closes the server's side
+0.6 s after the writer's, which is back by then. With `--control` the connection stays.
 """
 
 import signal
@@ -34,20 +35,24 @@ console.log("sent");""",
 
 
 def case() -> Verdict:
-    given = options(language=services.LANGUAGES, bytes=100_000, control=False)
+    given = options(language=services.LANGUAGES, bytes=100_000, way=("prompt", "late"), control=False)
+    late = given.way == "late"
     with Cluster(1, heap="512m") as c:
         c.deploy("m", "(high, low, out) { prioritymerger(high, low, out) }")
-        proxy = Proxy(c.servers[0].address)
+        proxy = Proxy(c.servers[0].address, 2 if late else 0)
         program = services.command(c, given.language, WRITERS[given.language])
         writer = services.start(c, program, COUNT, given.bytes, addresses=proxy.address)
         services.hear(writer)
         for seq in range(1, COUNT + 1):
             c.ask(0, "m/low", seq, 30, "l")
-        time.sleep(3)
+        time.sleep(8 if late else 3)
         writer.send_signal(signal.SIGSTOP)
         began = time.monotonic()
         if not given.control:
-            proxy.end_connections()
+            proxy.end_connections(0.6 if late else 0)
+        if late:
+            writer.send_signal(signal.SIGCONT)
+            time.sleep(0.8)
         time.sleep(0.05)
         takes = [c.ask(0, "m/out", seq, 20) for seq in range(1, 2 * COUNT + 1)]
         time.sleep(0.25)

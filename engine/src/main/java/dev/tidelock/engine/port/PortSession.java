@@ -70,6 +70,8 @@ public final class PortSession implements Session {
     private boolean onlooker;
 
     private boolean pinned;
+
+    private boolean redialled;
     private boolean announced;
     private boolean checkedIn;
     private boolean catchingUp;
@@ -122,7 +124,8 @@ public final class PortSession implements Session {
         pinned = port.generations.pins(opening, port.generations.of(opened));
         onlooker = opening.kind() == Opening.Kind.CALL && !opening.resume();
         opened.join(this);
-        if (opening.kind().isStream() && opening.generation() != Opening.ANY_GENERATION) {
+        redialled = opening.kind().isStream() && opening.generation() != Opening.ANY_GENERATION;
+        if (redialled) {
             port.awaited.noteRedial(opened);
         }
         if (context.handovers > 0 && opening.kind().isStream()) {
@@ -372,6 +375,9 @@ public final class PortSession implements Session {
         close(true);
         if (left != null && waited) {
             left.port.awaited.awaitRedial(left, highestSeq);
+            if (left.sessions.stream().anyMatch(other -> other.redialled)) {
+                left.port.awaited.noteRedial(left);
+            }
         }
     }
 

@@ -257,7 +257,7 @@ class SentAwayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"reset", "two resets", "expiry", "expiry amid the repeats"})
+    @ValueSource(strings = {"reset", "late reset", "two resets", "expiry", "expiry amid the repeats"})
     void aStreamIsBackOnlyWithTheLastOfItsRepeats(String cause) {
         Service reader = stream();
         reader.session.authorize(new Bearer(TOKEN, cluster.millis() + (cause.equals("expiry") ? 100 : 1000)));
@@ -266,11 +266,14 @@ class SentAwayTest {
         cluster.run(5);
         if (cause.startsWith("expiry")) {
             reader.session.detach();
-        } else {
+        } else if (!cause.equals("late reset")) {
             reader.session.closeInDoubt();
         }
         cluster.run(500);
         Service back = reconnectWithOneTake();
+        if (cause.equals("late reset")) {
+            reader.session.closeInDoubt();
+        }
         if (cause.equals("two resets")) {
             back.session.closeInDoubt();
             back = reconnectWithOneTake();
