@@ -245,7 +245,7 @@ final class ItemHistories {
     }
 
     private Set<Holder> beyond(Map<String, Long> marks) {
-        return succession.beyond(holder -> marks.containsKey(holder.name()));
+        return succession.beyond(holder -> markOf(holder, marks).isPresent());
     }
 
     private boolean mayStillHold(Holder holder, long mark) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -174,6 +175,22 @@ class PartwayItemsTest {
                 name -> name.equals(second) ? List.of(first) : List.of(), Bequest.define(tappedRow(comes, "b")));
 
         assertThat(regrouped.places()).containsOnly(entry(first, second));
+        assertThat(edited.inheritance.losses()).singleElement().asString().contains("from before a change");
+    }
+
+    @Test
+    void itemsThatHaveLeftARowKeepTheirPastWhenItsSubscriberGoes() {
+        String text =
+                "main(in, out%s %s(in, a) fifo1(a, m) fifo1(m, b) filter<\"value\">(b, c) fifo1(c, d) %s(d, out) }";
+        String tap = ", tap) { fifo<9>(m, tap)";
+        String other = "transformer<\"value * 10\">";
+        Function<String, List<String>> movedOn = name -> name.equals("c->d") ? List.of("m->b") : List.of();
+
+        Bequest regrouped = Bequest.of(text.formatted(tap, other, other), text.formatted(tap, SCALE, other), "m->b")
+                .then(movedOn, Bequest.define(text.formatted(") {", SCALE, other)));
+        Bequest edited = regrouped.then(movedOn, Bequest.define(text.formatted(") {", SCALE, SCALE)));
+
+        assertThat(regrouped.places()).containsOnly(entry("m->b", "c->d"));
         assertThat(edited.inheritance.losses()).singleElement().asString().contains("from before a change");
     }
 
