@@ -373,6 +373,16 @@ class PartwayItemsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"fifofull<0>, fifofull<0>, 1", "fifofull<0>, fifo1, 0", "fifo1, fifofull<0>, 0"})
+    void newInitialItemsAreAnEditOnTheWayToAJoin(String first, String second, int losses) {
+        String text = "main(in, p, out, late) { %s(in, a) %s(p, b) join<\"0\", \"1d\", 9>(a, b, out, late) }";
+
+        Bequest change = Bequest.of(text.formatted("fifo1", "fifo1"), text.formatted(first, second), "a->out");
+
+        assertThat(change.inheritance.losses()).hasSize(losses);
+    }
+
     @Test
     void aLetterDoesNotGoBackToBetweenANewForkAndItsJoin() {
         String text = "main(in, out%s fifo<9>(in, x) fifo<8>(p, y) binop<\"a + b\">(x, y, out) }";

@@ -31,7 +31,7 @@ final class EditZone {
     private final Reunions oldReunions;
     private final Reunions newReunions;
 
-    /** The stations whose own rules or times are part of the edit. */
+    /** The stations whose own rules, times or initial items are part of the edit. */
     private final Set<Integer> rewritten = new HashSet<>();
 
     private final Map<EditKind, BitSet> behind = new EnumMap<>(EditKind.class);
@@ -256,12 +256,21 @@ final class EditZone {
                 paired.set(profile.vertex());
                 heirs.set(heir.vertex());
                 newStations.put(heir.vertex(), oldStations.get(profile.vertex()));
-                if (profile.holder().kind() == End.Kind.CELL
-                        && graph.label(profile.vertex()) != next.graph.label(heir.vertex())) {
+                if (isRewritten(profile, heir)) {
                     rewritten.add(profile.vertex());
                 }
             }
         }
+    }
+
+    /** A fifo that starts with more or fewer items shifts all that are put through it, and so gives them other partners. */
+    private boolean isRewritten(Profile profile, Profile heir) {
+        if (profile.holder().kind() == End.Kind.CELL) {
+            return graph.label(profile.vertex()) != next.graph.label(heir.vertex());
+        }
+        return profile.holder().initial() != heir.holder().initial()
+                && profile.circuit() == Succession.NO_CIRCUIT
+                && !(old.countsOnly(profile) && next.countsOnly(heir));
     }
 
     /** New times lie at their buffer's exit, since they are meant for its items too, unless they may be another buffer's. */
