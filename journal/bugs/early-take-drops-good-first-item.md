@@ -6,7 +6,7 @@
 
 **Fix.** The list names the errors that condemn: a wrong type, a missing field, and bytes that are no JSON. After any other, the reader waits.
 
-**What remains.** `int(value)` fails alike on `"x"` and on `"-"`, which a `"1"` would mend. So `"x"` stays [until a put tells more](unparsed-first-item-wedges-cell.md).
+**What remains.** `int(value)` fails alike on `"x"` and on `"-"`, which a `"1"` would mend. So `"x"` [stays, and has numbers refused](unparsed-first-item-wedges-cell.md).
 And a missing field condemns even if the component's sum would have supplied it.
 
 **Test.** `BlameTest.aFirstItemStaysIfTheNextMayMendIt`, `aFirstItemOfTheWrongShapeGoes`, and `early_take_drops_good_first_item`.

@@ -10,7 +10,6 @@ import dev.cel.common.types.CelKind;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.automaton.Effort;
-import dev.tidelock.automaton.cel.ExpressionException.Flaw;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.io.IOException;
@@ -298,14 +297,7 @@ public final class Expression {
             };
         }
         return new ExpressionException(
-                text, reason, null, cause instanceof CelEvaluationException failed ? flawOf(failed) : Flaw.OTHER);
-    }
-
-    private static Flaw flawOf(CelEvaluationException failed) {
-        if (failed.getErrorCode() == CelErrorCode.BAD_FORMAT) {
-            return Flaw.FORMAT;
-        }
-        return isWrongShape(failed) ? Flaw.SHAPE : Flaw.OTHER;
+                text, reason, null, cause instanceof CelEvaluationException failed && isWrongShape(failed));
     }
 
     private static boolean isWrongShape(CelEvaluationException failed) {

@@ -8,32 +8,26 @@ public final class ExpressionException extends Exception {
     private static final long serialVersionUID = 1;
     private static final int MAX_CHARACTERS = 300;
 
-    enum Flaw {
-        SHAPE,
-        FORMAT,
-        OTHER
-    }
-
     public final String expression;
 
     /** The one field of its item that a check has turned down, if there is one. */
     final @Nullable String field;
 
-    private final Flaw flaw;
+    private final boolean wrongShape;
 
     public ExpressionException(String expression, String cause) {
-        this(expression, cause, null, Flaw.OTHER);
+        this(expression, cause, null, false);
     }
 
-    ExpressionException(String expression, String cause, @Nullable String field, Flaw flaw) {
+    ExpressionException(String expression, String cause, @Nullable String field, boolean wrongShape) {
         super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
         this.expression = expression;
         this.field = field;
-        this.flaw = flaw;
+        this.wrongShape = wrongShape;
     }
 
     static ExpressionException wrongShape(String expression, String cause) {
-        return new ExpressionException(expression, cause, null, Flaw.SHAPE);
+        return new ExpressionException(expression, cause, null, true);
     }
 
     public String description() {
@@ -42,12 +36,7 @@ public final class ExpressionException extends Exception {
 
     /** Whether it shows that a value has the wrong type or lacks a field. */
     public boolean isWrongShape() {
-        return flaw == Flaw.SHAPE;
-    }
-
-    /** Whether a text could not be read as a number, a time or the like. */
-    public boolean isWrongFormat() {
-        return flaw == Flaw.FORMAT;
+        return wrongShape;
     }
 
     boolean isTooCostly() {

@@ -46,7 +46,7 @@ public final class InletCheck {
                         source,
                         String.valueOf(e.getMessage()),
                         e instanceof JobResult.BadField bad ? bad.name : null,
-                        ExpressionException.Flaw.SHAPE);
+                        true);
             }
         }
     }

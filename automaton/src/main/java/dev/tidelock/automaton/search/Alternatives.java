@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -117,28 +116,17 @@ final class Alternatives {
         int atom = evaluation.atom();
         int rule = failed == null ? Circuit.NONE : failed.colouring.mode[atom];
         if (circuit.kind[atom] != Kind.RULES || rule < 0) {
-            return circuit.kind[atom] == Kind.TRANSFORMER
-                    && failsFrom(circuit.firstOutput[atom], result, _ -> true, new BitSet());
+            return circuit.kind[atom] == Kind.TRANSFORMER && failsFrom(circuit.firstOutput[atom], result, new BitSet());
         }
         return circuit.rules(atom).rows[rule].rule.outputs().stream()
                 .anyMatch(output -> output.term() instanceof Term.Cel cel
                         && cel.arguments().equals(evaluation.terms())
                         && cel.expression().equals(evaluation.expression().text())
-                        && failsFrom(circuit.firstOutput[atom] + output.target(), result, _ -> true, new BitSet()));
-    }
-
-    /** Whether a reader of the atom's cell would surely fail in that way on such a content. */
-    boolean failsReader(int atom, int cell, Value content, Predicate<ExpressionException> way) {
-        RuleTable rules = circuit.rules(atom);
-        return Arrays.stream(rules.rows)
-                .flatMap(row -> row.rule.outputs().stream())
-                .anyMatch(output -> output.term() instanceof Term.Memory(int read)
-                        && rules.cells[read] == cell
-                        && failsFrom(circuit.firstOutput[atom] + output.target(), content, way, new BitSet()));
+                        && failsFrom(circuit.firstOutput[atom] + output.target(), result, new BitSet()));
     }
 
     /** It follows only channels that have no choice. */
-    private boolean failsFrom(int output, Value value, Predicate<ExpressionException> way, BitSet reached) {
+    private boolean failsFrom(int output, Value value, BitSet reached) {
         effort.spend(1);
         int node = circuit.nodeOf[output];
         if (reached.get(node) || reached.cardinality() == MOST_DEPTH) {
@@ -154,9 +142,9 @@ final class Alternatives {
                     case TRANSFORMER -> circuit.expression(atom).apply(effort, value);
                     default -> null;
                 };
-                return passed != null && failsFrom(circuit.firstOutput[atom], passed, way, reached);
-            } catch (ExpressionException e) {
-                return way.test(e);
+                return passed != null && failsFrom(circuit.firstOutput[atom], passed, reached);
+            } catch (ExpressionException _) {
+                return true;
             }
         });
     }

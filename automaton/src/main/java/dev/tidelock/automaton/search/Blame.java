@@ -73,28 +73,15 @@ final class Blame {
         }
         Diagnosis.Finding finding = Diagnosis.of(failed, flow.effort);
         Provenance atFault = trace(failed, finding, _ -> true);
+        if (!items(atFault).isEmpty()) {
+            return Circuit.NONE;
+        }
         Provenance misshapen = Provenance.ofCopies(flow);
         finding.misshapen()
                 .forEach(field -> misshapen.trace(failed.atom(), failed.terms().get(field.argument()), field.path()));
         return first(atFault.state.stream()
                 .filter(mayGo)
-                .filter(cell -> misshapen.state.get(cell) || wouldAddTo(failed.atom(), cell))
-                .filter(cell -> items(atFault).isEmpty() || (!finding.missedLookUp() && readersTell(failed, cell))));
-    }
-
-    /** Whether a first item that does not suit the next is a text that a reader cannot parse, while the next would suit all readers. */
-    private boolean readersTell(Evaluation failed, int cell) {
-        Value content = flow.item(cell);
-        int place = failed.arguments().indexOf(content);
-        Alternatives readers = new Alternatives(flow, Circuit.NONE, _ -> List.of());
-        return place >= 0
-                && failed.failure().isWrongShape()
-                && wouldAddTo(failed.atom(), cell)
-                && readers.failsReader(failed.atom(), cell, content, ExpressionException::isWrongFormat)
-                && failed.arguments().stream()
-                        .allMatch(next ->
-                                next.equals(content) || !readers.failsReader(failed.atom(), cell, next, _ -> true))
-                && !proven(failed).get(place);
+                .filter(cell -> misshapen.state.get(cell) || wouldAddTo(failed.atom(), cell)));
     }
 
     private boolean wouldAddTo(int atom, int cell) {

@@ -500,25 +500,12 @@ class BlameTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "a=1", "booked=1", "a=1 t=1 c=2 booked=2", "free=1 request=2"})
-    void aFirstItemGoesIfItSuitsNeitherItsReadersNorAPutThatSuitsThem(String placement) {
-        Booking booking = new Booking(DOUBLED_TOTAL.replace("value", "int(value)"), placement);
-        booking.free("'x'");
-        booking.cluster.run(100);
-
-        booking.request("1", 1);
-        booking.cluster.run(100);
-
-        assertThat(booking.deadLetters.taken).containsExactly(value("'x'"));
-        assertThat(booking.booked.taken).contains(json("2"));
-    }
-
-    @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             int(value); '-'; [1]
+            int(value); '-'; 1
             6 / int(value); 0; '3'
             """)
-    void butItOutlastsOtherBadPuts(String reader, String first, String bad) {
+    void aFirstItemOutlastsBadPuts(String reader, String first, String bad) {
         Booking booking = new Booking(DOUBLED_TOTAL.replace("value * 2", reader));
         booking.free(first);
 
