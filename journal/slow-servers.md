@@ -11,7 +11,7 @@ The failure detector takes any byte as health, and the balancer relieves only lo
 | Peers measure its links, against each link's quickest. | Its own measurements. | After a restart it has no history, and takes the slow link for distance. |
 | A probe with each heartbeat. | The waits that `Vitals` sees. | On a busy link any byte ends those, however late it is. |
 | A complaint is the `lost_leader` that libraries already send. | A new field. | No library changes. |
-| Ten calm seconds restore it. | Thirty. | Disk, links and processor are still measured while it follows. The way to clients is not, so that [waits for a visit](bugs/hidden-server-leads-again.md). |
+| Ten calm seconds restore it. | Thirty. | Disk, links and processor are still measured while it follows. The way to clients is not, so that [waits for a visit or a minute](bugs/hidden-server-leads-again.md). |
 
 | Older mechanism | Fate | Why |
 |---|---|---|
@@ -112,6 +112,6 @@ Each server compares itself with its *peers*, the servers with which it shares a
 A slow server hands over every lead, without the catalog, and the balancer gives it nothing. As in a failover, its connectors may then run at another site than their rules name. It keeps
 its copies and its votes, and leads where no other copy can. `status` shows the reason, and `--check` fails. Stop no other server meanwhile, or commits wait for the slow one.
 
-It leads again after 10 calm seconds. If clients missed it, one must also get through. After a minute its peers ask theirs to try, and if they have none, it is restored. Each relapse within five minutes doubles the wait, up to 32 times.
+It leads again after 10 calm seconds. If clients missed it, that takes a minute unless one gets through. Each relapse within five minutes doubles the wait, up to 32 times.
 A server does not become slow while half of its peers are. Each reason needs two peers that answer. One that has just started and leads nothing is not called slow until
 it has caught up, nor for its processor in the 30 s after that. It gets no lead while it shows a symptom.

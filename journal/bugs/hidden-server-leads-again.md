@@ -1,4 +1,4 @@
-# A server that clients could not reach got its leads back
+# A server that clients cannot reach gets its leads back (open)
 
 **Found by** a model that searched this journal for admitted bugs ([slow servers](../slow-servers.md)).
 
@@ -6,7 +6,7 @@
 
 **Cause.** Clients miss only a leader, and quiet ones dial no follower. So the way to it was tested with its leads.
 
-**Fix.** It is tested with a dial. After that minute the server's reports say that it awaits a visit. Its peers then name it as `next_leader` to their streams, every 5 s, and each library connects ahead.
+**Attempt, undone.** It is tested with a dial. After that minute the server's reports say that it awaits a visit. Its peers then name it as `next_leader` to their streams, every 5 s, and each library connects ahead.
 The first bytes that arrive restore it. If no peer has a direct client, none can show the way or be delayed, and the minute is enough, as before. A peer of 0.4.0 skips the new field and invites nobody.
 
 | Rejected on paper | Why |
@@ -14,4 +14,6 @@ The first bytes that arrive restore it. If no peer has a direct client, none can
 | Only wait for a visit | A mended server might never get one. |
 | Invite from the start | A server that only some clients reach would return after 10 s, and delay the others more often. |
 
-**Test.** `JudgeTest.andNotBeforeThatWhileItsPeersHaveClients`, and `PortStreamTest.aClientIsAskedToTryAServerThatAwaitsAVisit`.
+**How it failed.** An invitation need not bring a visit, so [a mended server stayed slow](mended-server-stays-slow.md).
+
+**Test.** `hidden_server_leads_again` is expected to fail.

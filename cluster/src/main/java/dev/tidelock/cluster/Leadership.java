@@ -63,11 +63,5 @@ public interface Leadership {
      *
      * @return what withdraws the listener
      */
-    Runnable onSuccessor(String connector, SuccessorListener listener);
-
-    /** See {@link #onSuccessor}. */
-    interface SuccessorListener {
-        /** One that is not imminent takes over only once a client has reached it. That is said a few times a second. */
-        void announce(Server successor, boolean imminent);
-    }
+    Runnable onSuccessor(String connector, Consumer<Server> listener);
 }

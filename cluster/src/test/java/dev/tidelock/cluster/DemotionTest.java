@@ -65,7 +65,7 @@ class DemotionTest {
             int shard = cluster.shardLedBy("a1");
             var heard = new AtomicBoolean();
             var _ = Objects.requireNonNull(cluster.member("a1").leadership(shard))
-                    .onSuccessor("any", (_, _) -> heard.set(true));
+                    .onSuccessor("any", _ -> heard.set(true));
 
             cluster.admin().drain(new Membership.Drain("a1", false));
 

@@ -287,16 +287,6 @@ class PortStreamTest {
     }
 
     @Test
-    void aClientIsAskedToTryAServerThatAwaitsAVisit() throws Exception {
-        try (RawStream stream = open("orders/in")) {
-            shard.successorListener
-                    .get()
-                    .announce(member.copies(StubMember.SHARD).getLast(), false);
-            assertThat(stream.next().getNextLeader()).isEqualTo("other:7400");
-        }
-    }
-
-    @Test
     void aClientThatComesDuringAnElectionIsToldOfTheWinner() throws Exception {
         StubMember winner = StubMember.start("s2");
         member.follow(null);

@@ -26,7 +26,6 @@ import java.util.function.Consumer;
 /** A shard's leader that records what reaches it, and answers only what a test tells it to. */
 final class StubShard implements Leadership, Engine {
     final CompletableFuture<Server> successor = new CompletableFuture<>();
-    final CompletableFuture<SuccessorListener> successorListener = new CompletableFuture<>();
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     /** The last that a session identified itself with. */
     volatile long ticket;
@@ -140,9 +139,8 @@ final class StubShard implements Leadership, Engine {
     }
 
     @Override
-    public Runnable onSuccessor(String connector, SuccessorListener listener) {
-        CompletableFuture<Void> waiting = successor.thenAccept(next -> listener.announce(next, true));
-        successorListener.complete(listener);
+    public Runnable onSuccessor(String connector, Consumer<Server> listener) {
+        CompletableFuture<Void> waiting = successor.thenAccept(listener);
         return () -> waiting.cancel(false);
     }
 

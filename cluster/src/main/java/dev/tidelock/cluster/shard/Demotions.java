@@ -16,7 +16,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,11 +76,6 @@ final class Demotions implements AutoCloseable {
                 .map(Copy::shard)
                 .collect(Collectors.toSet());
         slowWatch.review(catalog, led, ready);
-        slowWatch
-                .awaitingVisits()
-                .forEach(peer -> copies.all().stream()
-                        .flatMap(copy -> Stream.ofNullable(copy.host()))
-                        .forEach(host -> host.inviteTo(peer)));
         transfers.values().removeIf(CompletableFuture::isDone);
         if (slowWatch.isDemoted(catalog, self)) {
             copies.all().forEach(copy -> standDown(catalog, copy));

@@ -94,7 +94,7 @@ public final class EngineHost implements Leadership {
     private final Runnable work = this::work;
     private final Inbox inbox = new Inbox();
     private final EndActions endActions = new EndActions();
-    private final Map<SuccessorListener, String> successorListeners = new ConcurrentHashMap<>();
+    private final Map<Consumer<Server>, String> successorListeners = new ConcurrentHashMap<>();
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
@@ -294,7 +294,7 @@ public final class EngineHost implements Leadership {
     }
 
     @Override
-    public Runnable onSuccessor(String connector, SuccessorListener listener) {
+    public Runnable onSuccessor(String connector, Consumer<Server> listener) {
         successorListeners.put(listener, connector);
         return () -> successorListeners.remove(listener);
     }
@@ -311,20 +311,15 @@ public final class EngineHost implements Leadership {
     }
 
     void announceSuccessor(Server successor) {
-        successorListeners.keySet().forEach(listener -> listener.announce(successor, true));
+        successorListeners.keySet().forEach(listener -> listener.accept(successor));
     }
 
     void announceSuccessor(String connector, Server successor) {
         successorListeners.forEach((listener, heeded) -> {
             if (heeded.equals(connector)) {
-                listener.announce(successor, true);
+                listener.accept(successor);
             }
         });
-    }
-
-    /** Has the clients try the way to a server. */
-    void inviteTo(Server server) {
-        successorListeners.keySet().forEach(listener -> listener.announce(server, false));
     }
 
     private void wake() {

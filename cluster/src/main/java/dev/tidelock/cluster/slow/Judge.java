@@ -38,7 +38,7 @@ final class Judge {
 
     private static final long CALM_MILLIS = 10_000;
 
-    /** Clients miss only a leader, so calm shows nothing about the way to them. After this long they are asked to try it. */
+    /** Clients miss only a leader, so calm shows nothing about the way to them. Unless one gets through, it takes this long. */
     private static final long UNPROVEN_CALM_MILLIS = 60_000;
 
     private static final long RELAPSE_MILLIS = 300_000;
@@ -65,17 +65,11 @@ final class Judge {
     private long calmSinceMillis;
     private long relapseUntilMillis = Long.MIN_VALUE;
     private int doublings;
-    private boolean awaitsVisit;
 
     /** Why the server is slow; null if it is not. */
     @Nullable
     Symptom verdict() {
         return verdict;
-    }
-
-    /** See {@link Report#awaitsVisit}. */
-    boolean awaitsVisit() {
-        return awaitsVisit;
     }
 
     Standing standing() {
@@ -97,10 +91,9 @@ final class Judge {
         }
         coldUntilMillis = own.caughtUp() ? coldUntilMillis : nowMillis + COLD_MILLIS;
         latest = symptom;
-        awaitsVisit = false;
         // Without reports nothing shows calm: they may be stuck on the slow link.
         if (symptom == null && !peers.isEmpty()) {
-            restoreIfCalm(own, peers, nowMillis);
+            restoreIfCalm(own, nowMillis);
             return;
         }
         calmSinceMillis = nowMillis;
@@ -131,16 +124,13 @@ final class Judge {
         verdict = symptom;
     }
 
-    private void restoreIfCalm(Own own, List<Report> peers, long nowMillis) {
+    private void restoreIfCalm(Own own, long nowMillis) {
         if (verdict == null) {
             return;
         }
         long calmMillis = nowMillis - calmSinceMillis;
         boolean unproven = verdict.cause() == Cause.CLIENTS && own.unvisitedMillis() > calmMillis;
-        boolean calm = calmMillis >= (unproven ? UNPROVEN_CALM_MILLIS : CALM_MILLIS) << doublings;
-        // Without direct clients none could show the way, and none would be delayed.
-        awaitsVisit = calm && unproven && peers.stream().anyMatch(peer -> peer.missedMillis() != Samples.NONE);
-        if (calm && !awaitsVisit) {
+        if (calmMillis >= (unproven ? UNPROVEN_CALM_MILLIS : CALM_MILLIS) << doublings) {
             verdict = null;
             relapseUntilMillis = nowMillis + RELAPSE_MILLIS;
         }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param othersDelayMillis from the sender to its other peers, in their recent bad moments
  * @param missedMillis for how long clients have kept telling the sender that the receiver does not answer. It
  *     has none unless clients reach the sender at its advertised address.
- * @param awaitsVisit whether the sender stays slow only until a client gets through to it. Release 0.4.0 leaves it out.
  */
 record Report(
         Standing standing,
@@ -23,8 +22,7 @@ record Report(
         double cores,
         long delayMillis,
         long othersDelayMillis,
-        long missedMillis,
-        boolean awaitsVisit) {
+        long missedMillis) {
     enum Standing {
         SOUND,
         /** It has a symptom that has not lasted yet. It keeps its leads, but gets no more. */
@@ -35,13 +33,6 @@ record Report(
     /** The receiver times the same round trip, and its figure has not waited on the link. */
     Report delayedAtLeast(long millis) {
         return new Report(
-                standing,
-                verdict,
-                syncMillis,
-                cores,
-                Math.max(delayMillis, millis),
-                othersDelayMillis,
-                missedMillis,
-                awaitsVisit);
+                standing, verdict, syncMillis, cores, Math.max(delayMillis, millis), othersDelayMillis, missedMillis);
     }
 }

@@ -95,14 +95,6 @@ public final class SlowWatch {
                 .collect(Collectors.toSet());
     }
 
-    /** The peers that lead again as soon as a client gets through to them. */
-    public List<Server> awaitingVisits() {
-        return peers.stream()
-                .filter(peer -> peer.report().filter(Report::awaitsVisit).isPresent())
-                .map(peer -> peer.server)
-                .toList();
-    }
-
     /** Whether this server or a peer should lead nothing, since it is slow or an operator has demoted it. */
     public boolean isDemoted(Catalog catalog, String server) {
         return catalog.isDemoted(server) || (server.equals(self) ? verdict != null : says(server, Standing.SLOW));
@@ -176,8 +168,7 @@ public final class SlowWatch {
                 own.cores(),
                 peer.delayMillis(),
                 Samples.quantile(others, 0.5),
-                clients.missedMillis(peer.server.address()),
-                judge.awaitsVisit());
+                clients.missedMillis(peer.server.address()));
     }
 
     private Set<Server> peersIn(Catalog catalog) {

@@ -3,8 +3,6 @@ package dev.tidelock.cluster.slow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.slow.Judge.Own;
 import dev.tidelock.cluster.slow.Report.Standing;
 import dev.tidelock.cluster.slow.Symptom.Cause;
@@ -20,14 +18,14 @@ class JudgeTest {
     private static final Own UNVISITED = new Own(2, 0, 0.3, 1_000_000, true, true);
     private static final Report CONTENT = seeing(1, 1);
     private static final Report DELAYED = seeing(200, 1);
-    private static final Report MISSING = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, 2000, false);
-    private static final Report NO_CLIENTS = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, Samples.NONE, false);
+    private static final Report MISSING = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, 2000);
+    private static final Report NO_CLIENTS = new Report(Standing.SOUND, null, 2, 0.3, 1, 1, Samples.NONE);
 
     private final Judge judge = new Judge();
     private long nowMillis;
 
     private static Report seeing(long delayMillis, long othersDelayMillis) {
-        return new Report(Standing.SOUND, null, 2, 0.3, delayMillis, othersDelayMillis, 0, false);
+        return new Report(Standing.SOUND, null, 2, 0.3, delayMillis, othersDelayMillis, 0);
     }
 
     private @Nullable Symptom after(int seconds, Own own, Report... peers) {
@@ -63,7 +61,7 @@ class JudgeTest {
 
     @Test
     void aDiskIsComparedOnlyWithDisksThatWork() {
-        Report idle = new Report(Standing.SOUND, null, Samples.NONE, 0.3, 1, 1, 0, false);
+        Report idle = new Report(Standing.SOUND, null, Samples.NONE, 0.3, 1, 1, 0);
         assertThat(after(60, SLOW_DISK, idle, idle)).isNull();
         assertThat(after(4, SLOW_DISK, CONTENT, CONTENT)).isEqualTo(new Symptom(Cause.DISK, 150, 2));
     }
@@ -91,33 +89,15 @@ class JudgeTest {
     }
 
     @Test
-    void andNotBeforeThatWhileItsPeersHaveClients() {
+    void itReturnsAfterAMinuteThoughNoClientOfItsPeersVisits() {
         assertThat(after(3, UNVISITED, MISSING, CONTENT)).isNotNull();
-        assertThat(judge.awaitsVisit()).isFalse();
-        assertThat(after(900, UNVISITED, CONTENT, NO_CLIENTS)).isNotNull();
-        assertThat(judge.awaitsVisit()).isTrue();
-        assertThat(after(1, WELL, CONTENT, NO_CLIENTS)).isNull();
-        assertThat(judge.awaitsVisit()).isFalse();
-    }
-
-    @Test
-    void withoutClientsItReturnsAfterAMinute() {
-        assertThat(after(3, UNVISITED, MISSING, CONTENT)).isNotNull();
-        assertThat(after(59, UNVISITED, NO_CLIENTS, NO_CLIENTS)).isNotNull();
-        assertThat(after(1, UNVISITED, NO_CLIENTS, NO_CLIENTS)).isNull();
-    }
-
-    @Test
-    void aReportOfTheLastReleaseIsRead() {
-        String json =
-                "{'standing':'SOUND','syncMillis':2,'cores':0.3,'delayMillis':1,'othersDelayMillis':1,'missedMillis':0}";
-        assertThat(Codec.read(ByteString.copyFromUtf8(json.replace('\'', '"')), Report.class))
-                .isEqualTo(CONTENT);
+        assertThat(after(59, UNVISITED, CONTENT, NO_CLIENTS)).isNotNull();
+        assertThat(after(1, UNVISITED, CONTENT, NO_CLIENTS)).isNull();
     }
 
     @Test
     void evenOverloadMakesNobodySuspect() {
-        Report overloaded = new Report(Standing.SOUND, null, 200, 1, 3000, 250, 0, false);
+        Report overloaded = new Report(Standing.SOUND, null, 200, 1, 3000, 250, 0);
         assertThat(after(1800, new Own(400, 20, 1, 0, true, true), overloaded, overloaded))
                 .isNull();
         assertThat(judge.standing()).isEqualTo(Standing.SOUND);
@@ -126,7 +106,7 @@ class JudgeTest {
     /** The figures are from a run on two crowded cores. */
     @Test
     void inOverloadTheBusiestIsExcusedThoughItGetsLittle() {
-        Report crowded = new Report(Standing.SOUND, null, 2, 0.28, 260, 38, 0, false);
+        Report crowded = new Report(Standing.SOUND, null, 2, 0.28, 260, 38, 0);
         assertThat(after(60, new Own(2, 197, 0.38, 0, true, true), crowded, crowded))
                 .isNull();
         assertThat(after(60, new Own(2, 60, 0.39, 0, true, true), crowded, crowded))
@@ -188,7 +168,7 @@ class JudgeTest {
 
     @Test
     void onlyOneOfThreeIsSlow() {
-        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, null, 2, 0.3, 1, 1, 0, false)))
+        assertThat(after(60, UNVISITED, MISSING, new Report(Standing.SLOW, null, 2, 0.3, 1, 1, 0)))
                 .isNull();
     }
 

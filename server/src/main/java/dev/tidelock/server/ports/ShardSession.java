@@ -30,9 +30,6 @@ public final class ShardSession {
     /** With more streams than this, a server's messages cost more than its steps. */
     private static final int CROWD = 400;
 
-    /** A client is asked at most this often to try a server that clients have missed. */
-    private static final long INVITATION_GAP_NANOS = 5_000_000_000L;
-
     private final AtomicInteger inTransit = new AtomicInteger();
     private final Ports ports;
     private final PortClient client;
@@ -44,7 +41,6 @@ public final class ShardSession {
     private final Consumer<PortResponse> listener;
     private Runnable stopWatchingTerm = () -> {};
     private Runnable stopWatchingSuccessors = () -> {};
-    private volatile long announcedNanos = System.nanoTime() - INVITATION_GAP_NANOS;
     private boolean stream;
     private boolean opened;
     private boolean ended;
@@ -147,13 +143,8 @@ public final class ShardSession {
                 open.authorize(bearer);
             }
         });
-        stopWatchingSuccessors = leadership.onSuccessor(client.connector(), (successor, imminent) -> {
-            if (imminent) {
-                tell(Session::expectRedirect);
-            } else if (System.nanoTime() - announcedNanos < INVITATION_GAP_NANOS) {
-                return;
-            }
-            announcedNanos = System.nanoTime();
+        stopWatchingSuccessors = leadership.onSuccessor(client.connector(), successor -> {
+            tell(Session::expectRedirect);
             thread.execute(() -> deliver(
                     Response.newBuilder().setNextLeader(successor.address()).build()));
         });
