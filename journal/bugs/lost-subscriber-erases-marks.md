@@ -6,6 +6,6 @@
 
 **Cause.** That change groups the row's fifos under another name. `ItemHistories` knew a marked holder by all its names, but looked for what lies beyond it by only one.
 
-**Fix.** Both ask `markOf`.
+**Fix.** Both ask `markOf`. A search for the same mistake found that 0.4.0 marked a row that is cut into several buffers only under the row's name. Such a mark now counts for a longer row with a buffer that begins where that row did.
 
-**Tests.** That script, and `PartwayItemsTest.itemsThatHaveLeftARowKeepTheirPastWhenItsSubscriberGoes`.
+**Tests.** That script, and `PartwayItemsTest.itemsThatHaveLeftARowKeepTheirPastWhenItsSubscriberGoes` with the one after it.

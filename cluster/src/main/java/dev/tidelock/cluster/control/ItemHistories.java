@@ -10,6 +10,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.compiler.StateNames;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.compiler.compare.Position;
 import dev.tidelock.compiler.compare.Succession;
@@ -28,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,8 @@ final class ItemHistories {
         this.succession = succession;
         this.stocks = stocks;
         this.lineage = lineage;
-        lineage.marks().forEach((kind, marks) -> whereabouts(marks).forEach(holder -> pasts.put(holder, kind)));
+        lineage.marks()
+                .forEach((kind, marks) -> whereabouts(regrouped(marks)).forEach(holder -> pasts.put(holder, kind)));
         feedingFormerReaders = succession.heirsThatFeed(Set.copyOf(lineage.formerReaders()));
     }
 
@@ -100,7 +103,7 @@ final class ItemHistories {
     Lineage present() {
         return Lineage.of(
                         lineage.stranded(),
-                        Map.copyOf(Maps.transformValues(lineage.marks(), this::narrow)),
+                        Map.copyOf(Maps.transformValues(lineage.marks(), marks -> narrow(regrouped(marks)))),
                         lineage.formerReaders(),
                         lineage.suspects())
                 .with(0, lineage.renames(), lineage.tracedSince());
@@ -126,6 +129,21 @@ final class ItemHistories {
             }
         }
         return narrowed;
+    }
+
+    /** Release 0.4 marked a row of several buffers only under the row's name, which it loses as part of a longer one. */
+    private Map<String, Long> regrouped(Map<String, Long> marks) {
+        List<Holder> holders = succession.matches().stream().map(Match::before).toList();
+        Set<String> unknown = new TreeSet<>(marks.keySet());
+        holders.forEach(holder -> holder.names().forEach(unknown::remove));
+        Set<String> starts = unknown.stream().map(StateNames::firstNode).collect(Collectors.toSet());
+        Map<String, Long> all = new HashMap<>(marks);
+        holders.stream()
+                .filter(row -> row.slots().size() > 2)
+                .filter(row ->
+                        row.slots().stream().anyMatch(slot -> starts.contains(StateNames.firstNode(slot.name()))))
+                .forEach(row -> all.put(row.name(), WHATEVER_IT_HOLDS));
+        return all;
     }
 
     private static OptionalLong markOf(Holder holder, Map<String, Long> marks) {

@@ -10,8 +10,10 @@ import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
+import dev.tidelock.model.PlacementRule;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -192,6 +194,28 @@ class PartwayItemsTest {
 
         assertThat(regrouped.places()).containsOnly(entry("m->b", "c->d"));
         assertThat(edited.inheritance.losses()).singleElement().asString().contains("from before a change");
+    }
+
+    @Test
+    void soDoThoseOfACutRowThatRelease04Marked() {
+        PlacementRule[] apart = {
+            new PlacementRule("in", "a", null, false),
+            new PlacementRule("k", "b", null, false),
+            new PlacementRule("m", "c", null, false)
+        };
+        Function<String, Definition> cut =
+                row -> Bequest.define(row.replace("fifo1(in, m)", "fifo1(in, k) fifo1(k, m)"), apart);
+        Definition before = cut.apply(tappedRow(true, "a"));
+        Lineage marked = Lineage.of(List.of(), Map.of(EditKind.OTHER, Map.of("in->m", 0L)), List.of(), null);
+
+        Inheritance change = new Inheritance(
+                List.of(new Inheritance.Found(0, new Stock(End.Kind.POP, "k->m", 1, 0, -1, false, 0))),
+                Layouts.of(1, "", before).withLineage(marked),
+                before,
+                cut.apply(tappedRow(false, "a")));
+
+        assertThat(Bequest.holders(before)).contains("in->k", "k->m");
+        assertThat(change.losses()).singleElement().asString().contains("from before a change");
     }
 
     @Test
