@@ -22,6 +22,10 @@
 | The fixes of handovers, refusals and leases | Three `lossy` shapes under upkeep and kills, also beside 0.4.0 | 2 |
 | The second fix of partners, and a proxy's reset | 600 items through 12 resets of each reader | 5 |
 | The fixes of timers, order and patience | 1,600 timers, none early; 966 steps of router trees in order | 2 |
+| The core, with a checker of its own | 452,000 operations in 62 rounds of faults and 224 changes or moves. It judges no limits, libraries, security or restores. | 5 |
+| The clients and connectors | 600 random writers with bad values, cancels and closes | 7 |
+| The operator's tools, from the leads | 6,717 items through 19 rounds of kills and changes of release | 7 |
+| The fixes of those finds, by six testers | 5,500 timers, none early; 780 chained changes; upgrades from 0.4.0 and back | 10, of which fixes had caused 8 |
 
 Each bug has a page in [bugs/](bugs), or a line in the README. Many were caused by fixes.
 
@@ -48,32 +52,36 @@ The 600 that are no guards ran on a489420a, six at a time, at a load of 50 to 12
 
 Nothing was fixed for the last six. The load is the likely cause, but that was not shown.
 
+The 688 that were no guards at 850a96c4 ran there, at a load of 35 to 135. Eleven failed.
+
+| Cases | Cause |
+|---|---|
+| `large_item_breaks_relay` | [A bug](bugs/relay-counts-item-twice.md) |
+| `returning_server_never_rejoins` | [A bug](bugs/lost-lead-counts-as-bug.md) |
+| Eight with Java programs | They met JDK 17. `faults/check` now gives them 25, and they pass. |
+| `cancel_flood_stalls_neighbour --how puts` | A wait of 2.5 s. Nothing was fixed, and it passed later with 1.3 s. |
+
 ## Leads
 
 These are from reading, unless a row says otherwise.
 
 | Where | Suspicion | How to try it |
 |---|---|---|
-| `Rollout.endWith` | A forced undeploy lives only in the leader's memory, so a connector may run on without its uncopied backlog. | Kill the catalog's leader just after the old parts go. |
-| `Rollouts.await` | It says that a change will go on while it can still be refused. | Hold a change in its freeze for 25 s. |
-| `Spill.forEachInHeap` | It may leave out keyed rows. | Restore many open groups into smaller heaps. |
-| `Survey.giveUp` | A large item may make local steps need the parent's site. | Cut that site off. |
-| `jobs` | Seen once: the wrapper takes a job that is nested 1,000 deep past the limit, and it becomes a dead letter. | Filter the output. |
 | `Enclosure.leastLetterBytes` | It starts afresh at each failover, so dead letters may grow by an eighth of `--max-bytes` each time. | Fail over at the limit. |
-| `RivalWatch` | With one seed, any stranger that dials a member stops the catalog. | Reuse an address after a restore. |
 | `Renumbering.noteFork` | Two forks at one version of the catalog may skip step ids only once. | Recover twice without the catalog. |
-| A token's expiry | A low put may pass a library's large high puts, whose repeats take several messages. | Let it expire while they wait. |
-| `Enclosure` | Seen in the simulator: a burst of bad puts got past `--max-bytes`. | Put without a pause. |
 | `Effect.Note` | After a step back to 0.4.0, notes may push real entries out of a port's 256 erased names. | Go back with many saved requests under tokens. |
-| `restore`, `recover` | Neither says that it lost the kept outcomes of undeployed connectors. | Undeploy with a kept take first. |
 | The record | Seen once each: two short takes in a ring were refused 7 s after a fault, and a connector with 700 KB items stood for 7.6 s. | Record on quiet cores. |
 | A lost reading shard | Seen once: eight short puts came though they were not acknowledged. They were probably `unknown`. | Log the answers. |
-| `Rollout.install` | A change that was recorded under large heaps is not weighed again after a restart with small ones, and may kill servers. | Restart in a change of 600,000 open groups. |
-| Libraries' iterators | They replace a take that is refused for the search's limit at once, and drop its cause. | Iterate at such a port. |
 | `ParkedSessions.eraseNote` | It may clear a client's note while a lower seq is still parked. | Let the higher one expire in a change, and fail over. |
 | `Open.withdraw` | It keeps the generation, so a delayed stream may act after `close()`. | Hold an opening back in a proxy. |
-| A proxy's reset | A change or move within its one second may drop the wait. | Reset just before a deploy. |
-| `Table.deadlineNanos` | Two changes in a row may cost a lease the time that it was given back. | Change twice with a short lease. |
-| A step that is too large | Seen once: a `lossy` before it drops a stored item once its takes have timed out. | `fifo`, `lossy`, 50 transformers. |
 | `Lineage` | A copy of the catalog on 0.4.0 may drop its new fields in a snapshot. | Change twice in a mixed cluster. |
-| `ArbitraryChangesTest` | It does not ask which item a partner is, and testers found nine bugs there. | Give it that check. |
+| `dead retry --all`, `dead drop --all` | With over 2,000 letters, a later batch's refusal may say that nothing changed. | Pause the shard between batches. |
+| `Relocation.move` | If heaps shrink after a part has left its source, the move may wait until they grow. | Restart in a move of 600,000 open groups. |
+| Retried letters | Seen three times in a mixed cluster: one passed an old transformer and then a new one. Probably 0.4.0 judged the retry. | Note the catalog's leader at each retry. |
+| `Gaps` | Two clients that keep skipping seqs may hold a `lossy` most of the time. | Retry every 5 s. |
+| `AwaitedClients.expectErased` | A `lossy` that is added within 1 s of a move may pass an erased take. | Move, and change at once. |
+| `Bearers.check` | With a quick supplier of tokens, it may withdraw puts that have yet to be repeated. | Renew beside large high puts. |
+| Java's writers | Seen once: a blocked one at a priority took half the pool of requests, up from 1 MB. | Add a high writer and a quick reader. |
+| Libraries' workers | They take again without reporting a refusal for the search's limit. | Work at such a port. |
+| Shelved joins | With two that are too large in one connector, neither may be purged. | Shrink the heaps. |
+| A change of 6,000 joins | Seen once: 29 s, up from 20 s before partners were checked. | Repeat on quiet cores. |

@@ -7,6 +7,9 @@ ten such items must reach its take. With `--control` the queue is empty.
 
 With `--way stored` the `lossy` lies behind the queue. It may not lose the large item, for which a take was waiting.
 The control's item is small.
+
+With `--way routed` a small stored item passes a `lossy` and a router, to meet the large one or to reach a waiting take.
+Only the first step is too large, so the take must get it.
 """
 
 import time
@@ -17,6 +20,19 @@ BODY = """(bulk, live, out, o[1..36]) { fifo<10>(bulk, h) sync(h, m) lossy(live,
     for i = 1..36 { transformer<"value + '" + i + "'">(h, x[i]) fifo<10>(x[i], o[i]) } }"""
 STORED = """(bulk, out, o[1..36]) { fifo<10>(bulk, m) lossy(m, h) sync(h, out)
     for i = 1..36 { transformer<"value + '" + i + "'">(h, x[i]) fifo<10>(x[i], o[i]) } }"""
+ROUTED = """(bulk, tick, out, o[1..36]) { fifo<10>(bulk, h) fifo<10>(tick, t) lossy(t, r) xrouter(r, g, out)
+    syncdrain(g, h) for i = 1..36 { transformer<"value + '" + i + "'">(h, x[i]) fifo<10>(x[i], o[i]) } }"""
+
+
+def routed(c: Cluster, control: bool) -> Verdict:
+    c.deploy("feed", ROUTED, parts="import reo.xrouter;")
+    if not control:
+        c.put("feed/bulk", "crane", 1, "x" * 1_000_000).check()
+    take = c.ask(0, "feed/out", 1, 6)
+    time.sleep(1)
+    c.put("feed/tick", "clock", 1, 7).check()
+    answer = take.result()
+    return answer.ok, f"the take was {answer.outcome}, and the dead letters are {c.drain('feed/dead-letter')[0]}"
 
 
 def stored(c: Cluster, size: int) -> Verdict:
@@ -32,8 +48,10 @@ def stored(c: Cluster, size: int) -> Verdict:
 
 
 def case() -> Verdict:
-    args = options(control=False, way=("merged", "stored"))
+    args = options(control=False, way=("merged", "stored", "routed"))
     with Cluster(heap="512m") as c:
+        if args.way == "routed":
+            return routed(c, args.control)
         if args.way == "stored":
             return stored(c, 10 if args.control else 1_000_000)
         c.deploy("feed", BODY)

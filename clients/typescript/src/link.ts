@@ -411,7 +411,7 @@ export class Link {
       this.#drop(stream);
       return;
     }
-    if (opened && this.#isSilent() && this.#current?.channel.sendsLarge) this.#waysLeft++;
+    if (opened?.isPutPort && this.#isSilent() && this.#current?.channel.sendsLarge) this.#waysLeft++;
     const dialling = opened?.relayed ? this.#streamTo(opened.leader ?? "") : undefined;
     // Its connection then outlasts it, since that may only be slow to come about.
     if (dialling && !dialling.connected) dialling.quietTicks = 0;

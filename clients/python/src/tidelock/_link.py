@@ -271,7 +271,7 @@ class Link:
             stream.quiet_ticks = 0
             self._drop(stream)
             return False
-        if current and self._is_silent() and current.channel.sends_large:
+        if current and opened.is_put_port and self._is_silent() and current.channel.sends_large:
             self._ways_left += 1
         dialling = self._stream_to(opened.leader)
         if opened.relayed and dialling and not dialling.connected:

@@ -664,7 +664,7 @@ final class Link {
         private void takeOver(Opened opened) {
             attempts.remove(address);
             if (current != null) {
-                waysLeft += current.isUnanswered() && current.traffic.sendsLarge() ? 1 : 0;
+                waysLeft += opened.getIsPutPort() && current.isUnanswered() && current.traffic.sendsLarge() ? 1 : 0;
                 current.drop();
             }
             current = this;

@@ -105,8 +105,8 @@ final class Effects {
     }
 
     /**
-     * Turns a step that is too large into the refusal of one of its puts. Without one, it sets aside a stored item that a lossy would
-     * lose as soon as the step's partners left. Returns false if the step must wait.
+     * Turns a step that is too large into the refusal of one of its puts. Without one, it sets aside the step's only item if a lossy would
+     * lose that as soon as the step's partners left. Returns false if the step must wait.
      */
     boolean refuseAsTooLarge(Flow flow, Step step) {
         for (int use = 0; use < step.uses(); use++) {
@@ -120,6 +120,10 @@ final class Effects {
                 int origin = candidate.origin[circuit.firstNode(atom)];
                 if (origin != Circuit.NONE
                         && circuit.kind[origin] == Kind.SOURCE
+                        && IntStream.range(0, step.uses())
+                                .map(step::end)
+                                .allMatch(end -> end == origin
+                                        || !circuit.end(end).kind().source())
                         && IntStream.of(deadLetterEnds).anyMatch(flow::usable)) {
                     return refuse(flow, origin, whyTooLarge(flow, step), step);
                 }

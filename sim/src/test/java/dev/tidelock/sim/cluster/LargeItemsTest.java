@@ -67,6 +67,22 @@ class LargeItemsTest {
         assertThat(letters.completions()).isOne();
     }
 
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void butNotIfARouterOffersItASmallerStep() {
+        Lockstep cluster = new Lockstep("""
+                (in, out, plain, o[1..20]) { fifo1(in, m) lossy(m, r) xrouter(r, hub, plain) sync(hub, out)
+                  for i = 1..20 { transformer<"value + '" + i + "'">(hub, x[i]) fifo1(x[i], o[i]) } }""", "");
+        cluster.host(0).engine.admin().limitMemory(20 * MEBIBYTE, 0);
+        cluster.open("out").take();
+        Service plain = cluster.open("plain");
+        plain.takeAll(2);
+        cluster.open("in").putAll(List.of(text(1_000_000), text(1_000_000)));
+        cluster.run(100);
+
+        assertThatThrownBy(() -> assertThat(plain.completions()).isEqualTo(2)).isInstanceOf(AssertionError.class);
+    }
+
     private static int takenWithoutRoot(String isFar, int count) {
         Lockstep cluster = yard(isFar);
         List<Service> writers = each(count, index -> cluster.open("in", "writer" + index));
