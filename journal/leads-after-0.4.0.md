@@ -29,7 +29,7 @@
 
 Each bug has a page in [bugs/](bugs), or a line in the README. Many were caused by fixes.
 
-Real servers of 0.4.0 rolled to 0.5.0, back, forward and through `upgrade --finish`, under load and kills. The record of that one run was clean.
+Real servers of 0.4.0 rolled to 0.5.0, back, forward and through `upgrade --finish`, under load and kills. The record of that run was clean, and so was that of another at e84b332e.
 
 ## The model of admin calls
 
@@ -84,4 +84,6 @@ These are from reading, unless a row says otherwise.
 | Java's writers | Seen once: a blocked one at a priority took half the pool of requests, up from 1 MB. | Add a high writer and a quick reader. |
 | Libraries' workers | They take again without reporting a refusal for the search's limit. | Work at such a port. |
 | Shelved joins | With two that are too large in one connector, neither may be purged. | Shrink the heaps. |
+| A step that is too large | A `lossy` may still lose its item if that is a cell's or has a partner, or the dead letters are full. | Vary `large_step_costs_lossy_items --way stored`. |
+| Initial items | A new value for one is no edit, so it may reach a held item's partner. | Change a `fifofull` before a join. |
 | A change of 6,000 joins | Seen once: 29 s, up from 20 s before partners were checked. | Repeat on quiet cores. |
