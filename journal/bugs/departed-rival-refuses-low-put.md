@@ -12,6 +12,3 @@ So it may serve the request, and rules nothing out. Ports answer too, since a hi
 **Cost.** Such a refusal takes one more round trip.
 
 **Test.** `TrueRefusalsTest.aLowPutIsNotRefusedForAFarHighItemThatHasBeenTaken`, and the seeds in `SimulationTest`.
-
-**A hang beside 0.4.0** was blamed on this fix, but came from 4f3462b6: a new holder left a timed-out request without partners to the root, and a root of 0.4.0 left it to the holder.
-So until `upgrade --finish` the holder refuses it, as in 0.4.0, and may again miss a far partner (`TrueRefusalsTest.duringAnUpgradeTheHolderRefusesARequestWithoutPartners`).
