@@ -74,7 +74,9 @@ export class Session implements Listener {
     const { client, resume, ephemeral } = settings;
     const near = servers.settings.addresses[0] ?? "";
     const direction = resume ? { isPutPort: puts } : {};
-    this.#link = new Link(servers, { port, client, resume, ephemeral, acceptsFeeds, near, ...direction }, this);
+    const confirm = ephemeral && !puts;
+    const open = { port, client, resume, ephemeral, confirm, acceptsFeeds, near, ...direction };
+    this.#link = new Link(servers, open, this);
     this.#link.askNext();
   }
 

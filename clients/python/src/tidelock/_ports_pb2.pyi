@@ -74,10 +74,11 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "session", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "session", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    CONFIRM_FIELD_NUMBER: _ClassVar[int]
     EPHEMERAL_FIELD_NUMBER: _ClassVar[int]
     FEED_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_FIELD_NUMBER: _ClassVar[int]
@@ -95,6 +96,7 @@ class Open(_message.Message):
     accepts_feeds: bool
     client: str
     cluster: str
+    confirm: bool
     ephemeral: bool
     feed: Feed
     follows: int
@@ -109,7 +111,7 @@ class Open(_message.Message):
     session: int
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., confirm: bool = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saves_requests", "withdrawn"]

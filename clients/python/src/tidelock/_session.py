@@ -87,6 +87,7 @@ class Session:
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
+        opening.confirm = options.ephemeral and not puts
         if options.resume:
             opening.is_put_port = puts
         self._link = Link(servers, opening, self)

@@ -108,6 +108,7 @@ final class Session implements Link.Listener {
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
                 .setEphemeral(options.expires())
+                .setConfirm(!puts && options.confirms())
                 .setNear(servers.options().addresses().get(0));
         if (resumes()) {
             open.setIsPutPort(puts);

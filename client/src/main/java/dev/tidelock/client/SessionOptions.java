@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param shared whether other sessions may use the name at once. Such a session never says {@code done}.
  * @param random whether each session draws a name of its own, in place of {@code client}
  * @param expires whether the name is a worker's, which the cluster erases once the session is gone
+ * @param confirms see {@link #confirming}
  */
 public record SessionOptions(
         String client,
@@ -19,7 +20,8 @@ public record SessionOptions(
         int window,
         boolean shared,
         boolean random,
-        boolean expires) {
+        boolean expires,
+        boolean confirms) {
     public static final int MAX_WINDOW = 32_768;
 
     /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
@@ -42,6 +44,17 @@ public record SessionOptions(
     public SessionOptions(
             String client, boolean forgetOnClose, long firstSeq, int window, boolean shared, boolean random) {
         this(client, forgetOnClose, firstSeq, window, shared, random, false);
+    }
+
+    public SessionOptions(
+            String client,
+            boolean forgetOnClose,
+            long firstSeq,
+            int window,
+            boolean shared,
+            boolean random,
+            boolean expires) {
+        this(client, forgetOnClose, firstSeq, window, shared, random, expires, false);
     }
 
     /**
@@ -70,21 +83,27 @@ public record SessionOptions(
         if (seq == 0) {
             throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
         }
-        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires);
+        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires, confirms);
     }
 
     public SessionOptions withWindow(int window) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires);
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms);
     }
 
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
     public SessionOptions keepingOutcomes() {
-        return new SessionOptions(client, false, firstSeq, window, true, random);
+        return new SessionOptions(client, false, firstSeq, window, true, random, false, confirms);
+    }
+
+    /** For a reader of jobs: a retry that it takes counts only once the buffer's {@code result} has had its ticket. */
+    public SessionOptions confirming() {
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, true);
     }
 
     /** A worker's name, which the cluster erases by itself once the session is gone. */
     static SessionOptions ephemeral() {
-        return new SessionOptions(EPHEMERAL_PREFIX + UUID.randomUUID(), true, 1, MAX_WINDOW, false, false, true);
+        return new SessionOptions(EPHEMERAL_PREFIX + UUID.randomUUID(), true, 1, MAX_WINDOW, false, false, true)
+                .confirming();
     }
 
     /** A worker's handlers would idle while a follower catches up. */
@@ -93,7 +112,9 @@ public record SessionOptions(
     }
 
     SessionOptions forOneSession() {
-        return random ? new SessionOptions(randomName(), forgetOnClose, firstSeq, window, shared, false) : this;
+        return random
+                ? new SessionOptions(randomName(), forgetOnClose, firstSeq, window, shared, false, false, confirms)
+                : this;
     }
 
     private static String randomName() {

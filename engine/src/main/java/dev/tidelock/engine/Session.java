@@ -87,6 +87,9 @@ public interface Session {
     /** Says whose token the session has, before the first request. Its saved requests end with that token. */
     default void authorize(Bearer bearer) {}
 
+    /** Says, before the first take, that its client confirms the retries of jobs that it gets. */
+    default void confirmRetries() {}
+
     /** The client may send a request at any time, also while a redirect is on its way there. */
     default void beginStream() {}
 

@@ -60,9 +60,11 @@ final class OperationOptions {
         return open(options, session -> connection.writer(port, session), session -> connection.reader(port, session));
     }
 
-    PortReader reader(Tidelock connection, String port) {
+    PortReader reader(Tidelock connection, String port, boolean confirms) {
         return open(
-                session(), session -> connection.reader(port, session), session -> connection.writer(port, session));
+                confirms ? session().confirming() : session(),
+                session -> connection.reader(port, session),
+                session -> connection.writer(port, session));
     }
 
     private static <T> T open(

@@ -36,6 +36,11 @@ final class TakeCommand implements Callable<Integer> {
             description = "Keep taking, until Ctrl-C or until --timeout passes with no item.")
     boolean follow;
 
+    @Option(
+            names = "--confirm",
+            description = "For jobs: a retry counts only once the buffer's result port has had its ticket.")
+    boolean confirm;
+
     @Mixin
     OperationOptions options;
 
@@ -50,7 +55,7 @@ final class TakeCommand implements Callable<Integer> {
         }
         long items = follow ? TakeStream.ENDLESS : count;
         try (Tidelock cluster = options.connect()) {
-            PortReader reader = options.reader(cluster, port);
+            PortReader reader = options.reader(cluster, port, confirm);
             try (Events events = new Events(cluster, reader)) {
                 options.requireRoom(reader, count);
                 return new TakeStream(reader, events, options, items, false, options.seq != null).run();

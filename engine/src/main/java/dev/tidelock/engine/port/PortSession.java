@@ -63,6 +63,7 @@ public final class PortSession implements Session {
 
     private boolean sentAgain;
     private boolean restored;
+    private boolean confirms;
     private @Nullable Bearer bearer;
     private boolean stream;
 
@@ -307,6 +308,15 @@ public final class PortSession implements Session {
     @Nullable
     Bearer bearer() {
         return bearer;
+    }
+
+    @Override
+    public void confirmRetries() {
+        confirms = true;
+    }
+
+    boolean confirms() {
+        return confirms;
     }
 
     @Override

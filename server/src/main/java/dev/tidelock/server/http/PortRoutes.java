@@ -47,7 +47,7 @@ final class PortRoutes {
 
     private static final Map<String, Method> METHODS = Map.of(
             "put", new Method(Call::put, "seq", "done", "value", "valueBase64", "values"),
-            "take", new Method(Call::take, "seq", "done", "count"),
+            "take", new Method(Call::take, "seq", "done", "count", "confirm"),
             "done", new Method(Call::done, "done"),
             "resume", new Method(Call::resume, "after", "peek"),
             "forget", new Method(Call::forget));
@@ -195,7 +195,10 @@ final class PortRoutes {
         }
 
         private Open.Builder name() {
-            return Open.newBuilder().setPort(body.text("port")).setClient(body.text("client"));
+            return Open.newBuilder()
+                    .setPort(body.text("port"))
+                    .setClient(body.text("client"))
+                    .setConfirm(body.flag("confirm"));
         }
 
         private Open.Builder withGeneration(Open.Builder open) {

@@ -133,6 +133,9 @@ public final class ShardSession {
                         : engine.admin()
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
+        if (client.open().getConfirm()) {
+            tell(Session::confirmRetries);
+        }
     }
 
     /** For a session that lasts. Its client and its engine hear of each likely successor. */
