@@ -16,8 +16,8 @@ a package with no code. The Java client crashed beside Netty 4.1 or protobuf 4.3
 It brings Netty 4.2, gRPC and protobuf 4. If your project has other versions of those, depend on `tidelock-client-shaded` instead, which has private copies. The release archive has it in `clients/java`.
 With it, read bytes by `Payload.toByteArray()`, and test against `tidelock up`. It does not use epoll.
 
-Like other gRPC clients in Java, it dials through `-Dhttps.proxyHost` unless `-Dhttp.nonProxyHosts` names the servers. The Python and
-TypeScript clients use no proxy.
+Up to 0.5.0 it dialled through `-Dhttps.proxyHost`, like other gRPC clients in Java, while the Python and TypeScript clients used no proxy. A service that
+had a proxy for the internet so sent its sessions there too. Now none of the three uses one.
 
 ## Checks
 

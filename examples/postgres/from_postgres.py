@@ -4,8 +4,9 @@ import sys
 import time
 from collections.abc import Iterator
 
-import psycopg
 import tidelock
+
+import database
 
 # Ids have gaps and commit out of order, so each row gets a seq of its own. That is saved before the row is put.
 NUMBER = """
@@ -13,41 +14,40 @@ NUMBER = """
         SELECT id, row_number() OVER (ORDER BY id) AS n FROM outbox
         WHERE seq IS NULL AND refused IS NULL ORDER BY id LIMIT 100)
     UPDATE outbox SET seq = %s + n FROM fresh WHERE outbox.id = fresh.id"""
-DUE = "SELECT item::text FROM outbox WHERE seq BETWEEN %s AND %s ORDER BY seq"
-SET_ASIDE = "UPDATE outbox SET seq = NULL, refused = %s WHERE seq = %s AND item::text = %s"
+ITEM = f"convert_to(item::text, '{database.AS_UTF8}')"
+DUE = f"SELECT {ITEM} FROM outbox WHERE seq BETWEEN %s AND %s ORDER BY seq"
+SET_ASIDE = f"UPDATE outbox SET seq = NULL, refused = %s WHERE seq = %s AND {ITEM} = %s"
 
 port = sys.argv[1]
 out_of_step = f"the outbox and {port} are out of step: another bridge has taken over, or one side was restored"
-database = psycopg.connect(autocommit=True)
-# A copy that hangs in a transaction would otherwise keep its successor out.
-database.execute("SET idle_in_transaction_session_timeout = '5s'")
 cluster = tidelock.connect()
 cluster.writer(port, "postgres", keep_outcomes=True).close()  # A mistyped port must not get the outbox.
-database.execute("INSERT INTO outbox_port (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
-[(owner,)] = database.execute("SELECT port FROM outbox_port")
-if owner != port:
-    sys.exit(f"this outbox is for {owner}: give {port} tables of its own, in another schema")
-database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
+with database.transaction():
+    database.execute("INSERT INTO outbox_port (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
+    [(owner,)] = database.execute("SELECT port FROM outbox_port")
+    if owner != port:
+        sys.exit(f"this outbox is for {owner}: give {port} tables of its own, in another schema")
+    database.execute("INSERT INTO bridge (port) VALUES (%s) ON CONFLICT DO NOTHING", [port])
 # It sets no timeout, since that would have a put refused.
 writer = cluster.writer(port, "postgres")
 outcomes: list[tidelock.Outcome] = [*writer.kept_outcomes()]
 
 
-def put_all(items: list[str]) -> Iterator[tidelock.Outcome]:
+def put_all(items: list[bytes]) -> Iterator[tidelock.Outcome]:
     """Raises at the first item that fails, after the outcomes of those before it."""
     puts = []
     try:
         for item in items:
-            puts.append(writer.submit(tidelock.Payload.json(item)))
+            puts.append(writer.submit(tidelock.Payload(item)))
     finally:
         yield from (put.result() for put in puts)
 
 
-def set_aside(seq: int, item: str, reason: str) -> None:
+def set_aside(seq: int, item: bytes, reason: str) -> None:
     """No put passes a rejected one, so the rows behind it can be numbered afresh."""
     with database.transaction():
         database.execute("SELECT FROM bridge WHERE port = %s FOR UPDATE", [port])
-        if database.execute(SET_ASIDE, [reason, seq, item]).rowcount == 0:
+        if database.execute(SET_ASIDE, [database.storable(reason), seq, item]).rowcount == 0:
             sys.exit(out_of_step)
         database.execute("UPDATE outbox SET seq = NULL WHERE seq > %s", [seq])
         database.execute("UPDATE bridge SET seq = %s WHERE port = %s", [seq - 1, port])
@@ -62,10 +62,11 @@ while True:
         database.execute("UPDATE bridge SET seq = %s WHERE port = %s", [last, port])
         for outcome in outcomes:
             if isinstance(outcome, tidelock.Refused):
-                database.execute("UPDATE outbox SET refused = %s WHERE seq = %s", [outcome.reason, outcome.seq])
+                reason = database.storable(outcome.reason)
+                database.execute("UPDATE outbox SET refused = %s WHERE seq = %s", [reason, outcome.seq])
         settled = [outcome.seq for outcome in outcomes]
         database.execute("DELETE FROM outbox WHERE seq = ANY(%s) AND refused IS NULL", [settled])
-    due = list(database.execute(DUE, [writer.next_seq, last]))
+        due = list(database.execute(DUE, [writer.next_seq, last]))
     if writer.next_seq + len(due) != last + 1:
         sys.exit(out_of_step)
     first, items, outcomes = writer.next_seq, [item for (item,) in due], []

@@ -154,8 +154,7 @@ final class Servers {
 
     private ManagedChannel dial(String address, Duration idle) {
         NettyChannelBuilder builder = builder(address);
-        if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())
-                && System.getProperty("https.proxyHost") == null) {
+        if (InetAddresses.isInetAddress(HostAndPort.fromString(address).getHost())) {
             // There is no name to look up, and gRPC would start a thread for each dial of a crowd.
             builder.offloadExecutor(loop.executor());
         }
@@ -201,6 +200,9 @@ final class Servers {
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(server.getHost(), server.getPort())
                 .eventLoopGroup(loop.executor())
                 .channelType(Loop.SOCKET_TYPE)
+                // The JVM's proxy is meant for the internet. It could also see a token that is sent to loopback without
+                // TLS.
+                .proxyDetector(target -> null)
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
@@ -213,10 +215,6 @@ final class Servers {
         InternalNettyChannelBuilder.setTracingEnabled(builder, false);
         // A server may name any address. One without TLS that is not on loopback is dialled without the token.
         if (tokens != null && isPrivate(address)) {
-            if (tls == null) {
-                // A proxy could be on another machine.
-                builder.proxyDetector(target -> null);
-            }
             builder.intercept(tokens);
         }
         return tls == null ? builder.usePlaintext() : builder.sslContext(tls);
