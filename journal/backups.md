@@ -70,7 +70,7 @@ A backup still sends up to one chunk again for each backlog. Rebuilding it from 
 ## The rules as built
 
 Every group's leader, the catalog's too, stops advancing its commit index until all have. Their states were then all current at one instant, as after a
-power cut, so rounds in doubt, split buffers, moves and changes need no code of their own. `cluster.admin.BackupCut` and `cluster.control.Restores` lead the two directions.
+power cut, so rounds in doubt, split buffers, moves and changes need no code of their own. `cluster.admin.BackupCut` and `cluster.control.restore.Restores` lead the two directions.
 
 | Rule | Why |
 |---|---|

@@ -45,15 +45,15 @@ _EDITS = {
         r"int newestLevel\(\) \{\s*return": r"\g<0> 1 +",
     },
     "net/tcp/NettyTransport": {r"levels, ByteString.EMPTY": 'levels, ByteString.copyFromUtf8("added later")'},
-    "cluster/control/Roster": {r"(record Beat\([^)]*\)) \{\}": _NEW_FIELD},
-    "cluster/shard/Queries": {r"(record Survey\([^)]*\)) \{\}": _NEW_FIELD},
+    "cluster/control/term/Roster": {r"(record Beat\([^)]*\)) \{\}": _NEW_FIELD},
+    "cluster/shard/query/Queries": {r"(record Survey\([^)]*\)) \{\}": _NEW_FIELD},
     "cluster/catalog/Catalog": {r"format > FORMAT": r"\g<0> + 1"},
     "cluster/catalog/Edit": {r"Catalog.FORMAT": rf"\g<0> + ({_ON} ? 1 : 0)"},
-    "cluster/shard/Frames": {
+    "cluster/shard/copy/Frames": {
         r"transport.onMessage\(": r"transport.onMessage(31, this::receive); \g<0>",
         r"Channels.FRAMES(?=,\s*Unsafe)": rf"{_ON} ? 31 : \g<0>",
     },
-    "cluster/shard/ShardMachine": {
+    "cluster/shard/state/ShardMachine": {
         r"private ShardState current\(": _INVERTED_RECORDS + r"\g<0>",
         r"return record;": f"return {_ON} ? invert(record) : record;",
         r"case ENGINE_RECORD": r"case ~ENGINE_RECORD -> applyInverted(record); \g<0>",
@@ -66,7 +66,7 @@ _EDITS = {
 def build(folder: Path, hasty: bool = False) -> dict[str, str]:
     """Gives the environment in which bin/tidelock runs it. A hasty one uses its formats without waiting."""
     due = "true" if hasty else "view.get().level() == Release.newestLevel()"
-    switch = {"cluster/control/LevelGuard": {r"view.onChange\(": rf"view.onChange(() -> {_ON} = {due}); \g<0>"}}
+    switch = {"cluster/control/level/LevelGuard": {r"view.onChange\(": rf"view.onChange(() -> {_ON} = {due}); \g<0>"}}
     folder.mkdir()
     for name, edits in (_EDITS | switch).items():
         source = Path(name.partition("/")[0], "src/main/java/dev/tidelock", name + ".java")

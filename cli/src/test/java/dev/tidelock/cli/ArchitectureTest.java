@@ -119,12 +119,14 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(packages("engine"), packages("cluster.shard"), packages("replication"))
                 .should()
-                .accessTargetWhere(describe(
-                        "it is the time of day",
-                        access -> isOneOf(TIME_OF_DAY, access)
-                                && !access.getOrigin()
-                                        .getFullName()
-                                        .equals("dev.tidelock.cluster.shard.EngineHost$Services.epochMillis(long)")))
+                .accessTargetWhere(
+                        describe(
+                                "it is the time of day",
+                                access -> isOneOf(TIME_OF_DAY, access)
+                                        && !access.getOrigin()
+                                                .getFullName()
+                                                .equals(
+                                                        "dev.tidelock.cluster.shard.host.EngineHost$Services.epochMillis(long)")))
                 .because("a wrong clock must not change the order of service, or choose between histories")
                 .check(PRODUCT);
         assertThat(Stream.of(

@@ -10,7 +10,7 @@ import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.Copy;
+import dev.tidelock.cluster.shard.copy.Copy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;

@@ -9,7 +9,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.Restores;
+import dev.tidelock.cluster.control.restore.Restores;
 import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Levels;

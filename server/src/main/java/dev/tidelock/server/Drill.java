@@ -12,7 +12,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.MockUp;
+import dev.tidelock.cluster.shard.warm.MockUp;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.api.Network;

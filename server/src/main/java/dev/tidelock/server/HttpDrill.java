@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.shard.MockUp;
+import dev.tidelock.cluster.shard.warm.MockUp;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;

@@ -2,8 +2,8 @@ package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
-import dev.tidelock.cluster.shard.LeaderCalls;
-import dev.tidelock.cluster.shard.Queries;
+import dev.tidelock.cluster.shard.query.Queries;
+import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;

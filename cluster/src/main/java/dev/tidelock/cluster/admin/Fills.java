@@ -2,8 +2,8 @@ package dev.tidelock.cluster.admin;
 
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.shard.BufferBacklogs;
-import dev.tidelock.cluster.shard.Queries.Fill;
+import dev.tidelock.cluster.shard.query.BufferBacklogs;
+import dev.tidelock.cluster.shard.query.Queries.Fill;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.shard.CopyReport;
+import dev.tidelock.cluster.shard.copy.CopyReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

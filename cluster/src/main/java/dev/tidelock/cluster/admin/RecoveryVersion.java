@@ -6,7 +6,7 @@ import dev.tidelock.cluster.AdminCall;
 import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.shard.CopyReport;
+import dev.tidelock.cluster.shard.copy.CopyReport;
 import java.util.List;
 import java.util.stream.Collectors;
 

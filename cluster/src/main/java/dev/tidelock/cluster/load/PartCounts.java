@@ -2,7 +2,7 @@ package dev.tidelock.cluster.load;
 
 import dev.tidelock.cluster.Output;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.shard.BufferTotals;
+import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidelock.cluster.load;
 
-import dev.tidelock.cluster.shard.BufferTotals;
+import dev.tidelock.cluster.shard.query.BufferTotals;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.tidelock.cluster.upgrade;
 
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.Inheritance.Found;
+import dev.tidelock.cluster.control.carry.Inheritance.Found;
 import dev.tidelock.cluster.rpc.Method;
-import dev.tidelock.cluster.shard.Orders;
+import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.engine.Stock;
 import java.util.List;

@@ -13,7 +13,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
-import dev.tidelock.cluster.shard.BufferTotals;
+import dev.tidelock.cluster.shard.query.BufferTotals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.ClusterException.Kind;
+import dev.tidelock.cluster.control.term.Roster;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.net.NoBugs;
 import org.junit.jupiter.api.Tag;

@@ -3,7 +3,7 @@ package dev.tidelock.cluster.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.load.PartCounts.Flow;
-import dev.tidelock.cluster.shard.BufferTotals;
+import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.model.End;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,100 @@
+package dev.tidelock.cluster.control.carry;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Json;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.model.Primitive;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Says, for people, how one connector differs from another: a line for each thing that goes (-) or comes (+), for
+ * items that are kept (=), for tokens that start afresh (~), and for items over which the change would be refused (!).
+ */
+public final class Difference {
+    private static final int LINES_OF_A_KIND = 20;
+
+    private Difference() {}
+
+    public static List<String> between(Definition before, Definition after) {
+        List<String> lines = new ArrayList<>();
+        compare(lines, before.connector(), after.connector(), Difference::ports);
+        compare(lines, before.connector(), after.connector(), Difference::channels);
+        compare(
+                lines,
+                before.placement(),
+                after.placement(),
+                rules -> rules.stream().map(Difference::rule));
+        compare(lines, before.plan(), after.plan(), plan -> plan.settings().chosen().stream());
+        return lines.isEmpty() ? List.of("the order of its ports, channels or placement rules differs") : lines;
+    }
+
+    public static List<String> ofItems(Inheritance inheritance) {
+        List<String> lines = new ArrayList<>();
+        list(lines, "= ", inheritance.destinations());
+        list(lines, "~ ", inheritance.restarts());
+        list(lines, "! ", inheritance.losses());
+        return lines;
+    }
+
+    private static <T> void compare(List<String> lines, T before, T after, Function<T, Stream<String>> describe) {
+        Multiset<String> old = LinkedHashMultiset.create(describe.apply(before).toList());
+        Multiset<String> next = LinkedHashMultiset.create(describe.apply(after).toList());
+        list(lines, "- ", Multisets.difference(old, next));
+        list(lines, "+ ", Multisets.difference(next, old));
+    }
+
+    private static void list(List<String> lines, String sign, Collection<String> things) {
+        things.stream().limit(LINES_OF_A_KIND).forEach(thing -> lines.add(sign + thing));
+        if (things.size() > LINES_OF_A_KIND) {
+            lines.add(sign + "and " + (things.size() - LINES_OF_A_KIND) + " more");
+        }
+    }
+
+    private static Stream<String> ports(Connector connector) {
+        return connector.ports().stream()
+                .map(port -> Port.of(port.name(), port.operation()).operation() + " port " + port.name());
+    }
+
+    private static Stream<String> channels(Connector connector) {
+        return connector.channels().stream()
+                .map(channel -> primitive(channel.primitive())
+                        + Stream.concat(channel.inputs().stream(), channel.outputs().stream())
+                                .map(connector.nodes()::get)
+                                .collect(Collectors.joining(", ", "(", ")")));
+    }
+
+    private static String primitive(Primitive primitive) {
+        if (primitive instanceof Primitive.Keyed keyed) {
+            return keyed.source();
+        }
+        String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        return name
+                + switch (primitive) {
+                    case Primitive.Fifo fifo ->
+                        "<" + fifo.capacity() + (fifo.initial().isEmpty() ? "" : ", holding " + fifo.initial()) + ">";
+                    case Primitive.Filter filter -> "<\"" + filter.expression() + "\">";
+                    case Primitive.Transformer transformer -> "<\"" + transformer.expression() + "\">";
+                    case Primitive.Rules rules ->
+                        "#" + Integer.toHexString(Json.write(rules).hashCode());
+                    default -> "";
+                };
+    }
+
+    private static String rule(PlacementRule rule) {
+        return "placement of " + rule.nodes()
+                + (rule.site() == null ? "" : ", site: " + rule.site())
+                + (rule.durability() == null ? "" : ", durability: " + rule.durability())
+                + (rule.spread() ? ", spread: true" : "");
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tidelock.cluster.control.place;
+
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.ShardAssignment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Decides which shards to make and which to move. It has no effect but on the edit. */
+public final class RepairPlan {
+    /** Copying a shard takes disk and network from the steps, so only this many arrive at one server at once. */
+    private static final int ARRIVALS_PER_SERVER = 2;
+
+    private static final int MOVES = 64;
+
+    /** After a mark, new ids begin among so many, from this one on. */
+    private static final int IDS_AFTER_MARK = 10_000;
+
+    private RepairPlan() {}
+
+    /**
+     * The ids that no shard has, rising. A catalog that has restarted may have forgotten a shard, and even its servers, with no sign of
+     * it. So it goes on from an id that its latest mark picks, which is random. Only a new cluster's first shards always count from 1.
+     */
+    public static PrimitiveIterator.OfInt freeIds(Catalog catalog, LiveServers liveServers) {
+        long mark = catalog.history().latestMark();
+        boolean isNew = catalog.dataShards().isEmpty() && catalog.history().recoveredAt(Shard.CATALOG) == 0;
+        int first = mark == 0 || isNew ? Shard.CATALOG + 1 : IDS_AFTER_MARK + Math.floorMod(mark, IDS_AFTER_MARK);
+        return IntStream.iterate(first, id -> id + 1)
+                .filter(id -> catalog.shards().get(id) == null && !liveServers.isStored(id))
+                .iterator();
+    }
+
+    /** A shard stays with its site, where connectors were placed, so a server that moves to another leaves it. */
+    public static void evict(Edit edit) {
+        Catalog catalog = edit.base();
+        for (Shard shard : catalog.dataShards()) {
+            String home = shard.home();
+            if (home != null && !catalog.requireServer(home).server().site().equals(shard.site())) {
+                edit.put(shard.withHome(null));
+            }
+        }
+    }
+
+    /** Gives each server that needs one a shard: one that a removed server left at its site, or else a new one. */
+    public static void house(Edit edit, LiveServers liveServers) {
+        Catalog catalog = edit.base();
+        List<Server> homeless = new ShardAssignment(catalog).waiting();
+        if (homeless.isEmpty()) {
+            return;
+        }
+        List<Shard> orphans = new ArrayList<>(catalog.dataShards());
+        orphans.removeIf(shard -> shard.home() != null || shard.siteDurable());
+        CopyPlacer placer = new CopyPlacer(catalog, liveServers);
+        PrimitiveIterator.OfInt ids = freeIds(catalog, liveServers);
+        for (Server server : homeless) {
+            Optional<Shard> orphan = orphans.stream()
+                    .filter(shard -> shard.site().equals(server.site()))
+                    .findFirst();
+            orphan.ifPresent(orphans::remove);
+            edit.put(orphan.map(shard -> shard.withHome(server.id()))
+                    .orElseGet(() -> placer.create(ids.nextInt(), server, false)));
+        }
+    }
+
+    /** Starts the moves that are needed, those that restore a lost copy first, and redirects those that cannot end. */
+    public static void move(Edit edit, LiveServers liveServers) {
+        Catalog catalog = edit.base();
+        List<String> arrivals = new ArrayList<>();
+        catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
+        CopyPlacer placer = new CopyPlacer(catalog, liveServers);
+        Set<Integer> used = catalog.loads(_ -> true).keySet();
+        List<Shard> urgentFirst = catalog.shards().stream()
+                .filter(liveServers::hasMajority)
+                .sorted(Comparator.<Shard, Boolean>comparing(
+                                shard -> shard.copies().stream().allMatch(placer::isActive))
+                        .thenComparing(shard -> shard.id() != Shard.CATALOG && !used.contains(shard.id())))
+                .toList();
+        for (Shard shard : urgentFirst) {
+            Optional<List<String>> target = Optional.empty();
+            if (shard.moving() && !arriving(shard, shard.target()).stream().allMatch(placer::isActive)) {
+                target = placer.next(shard).or(() -> Optional.of(shard.copies()));
+            } else if (!shard.moving() && arrivals.size() < MOVES && liveServers.wasLed(shard)) {
+                // Before a group has formed, a move would start its copies with different members, and it never could.
+                target = placer.next(shard)
+                        .filter(next -> arriving(shard, next).stream()
+                                .allMatch(server -> Collections.frequency(arrivals, server) < ARRIVALS_PER_SERVER));
+            }
+            target.ifPresent(next -> {
+                placer.moved(shard, next);
+                arrivals.addAll(arriving(shard, next));
+                edit.put(shard.movingTo(next));
+            });
+        }
+    }
+
+    private static List<String> arriving(Shard shard, List<String> target) {
+        return target.stream()
+                .filter(server -> !shard.copies().contains(server))
+                .toList();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tidelock.cluster.control.term;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.replication.Group;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the catalog, for one term. Edits are decided one at a time on a catalog that runs ahead of the log, so that
+ * many can wait for their commits together.
+ */
+public final class CatalogWriter {
+    private final CatalogMachine machine;
+    private final Supplier<Group> group;
+    private final long term;
+
+    // Guarded by this.
+    private Catalog ahead;
+    private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
+
+    public CatalogWriter(CatalogMachine machine, Supplier<Group> group, long term) {
+        this.machine = machine;
+        this.group = group;
+        this.term = term;
+        ahead = machine.catalog();
+    }
+
+    public Catalog committed() {
+        return machine.catalog();
+    }
+
+    public @Nullable Definition definition(long layout) {
+        return machine.definition(layout);
+    }
+
+    public boolean hasDefinition(long layout) {
+        return machine.hasDefinition(layout);
+    }
+
+    /** That of the layout which {@code next} replaces. If it is lost, one with the same digest stands in. */
+    public @Nullable Definition definitionBefore(Layout before, Layout next, Definition after) {
+        Definition own = definition(before.id());
+        return own == null && before.digest().equals(next.digest()) ? after : own;
+    }
+
+    /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, or what it begins has no room, nothing changes. */
+    public void update(Consumer<Edit> decide) {
+        updateEvenIfStopped(edit -> {
+            Rollbacks.requireWorking(edit.base());
+            decide.accept(edit);
+            Footprint.requireRoom(edit.base(), edit.entry().delta(), MemoryPlan.OF_PROCESS.heapBytes());
+        });
+    }
+
+    public void updateEvenIfStopped(Consumer<Edit> decide) {
+        CompletableFuture<Void> saved;
+        synchronized (this) {
+            Edit edit = new Edit(ahead);
+            decide.accept(edit);
+            saved = edit.isEmpty() ? lastAppend : append(edit.entry());
+        }
+        Waiting.result(saved);
+        shareCommittedRows();
+    }
+
+    /** The machine decodes its own rows from the log, so the leader would otherwise keep each row twice. */
+    private synchronized void shareCommittedRows() {
+        Catalog committed = machine.catalog();
+        if (committed.version() == ahead.version()) {
+            ahead = committed;
+        }
+    }
+
+    /** With the edits that have yet to commit, which another server may hear of first. */
+    synchronized Catalog ahead() {
+        return ahead;
+    }
+
+    /** Returns once this server is shown to lead still, so that what it reads next is not out of date. */
+    public void confirm() {
+        Waiting.result(append(new byte[0]));
+    }
+
+    private CompletableFuture<Void> append(CatalogMachine.Entry entry) {
+        lastAppend = append(Codec.write(entry).toByteArray());
+        ahead = ahead.merge(entry.delta());
+        return lastAppend;
+    }
+
+    private CompletableFuture<Void> append(byte[] record) {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        group.get().append(term, record, committed -> {
+            if (committed) {
+                saved.complete(null);
+            } else {
+                saved.completeExceptionally(Waiting.unavailable("the catalog changed leader"));
+            }
+        });
+        return saved;
+    }
+}

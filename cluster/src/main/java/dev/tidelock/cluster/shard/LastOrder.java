@@ -1,8 +1,0 @@
-package dev.tidelock.cluster.shard;
-
-/**
- * The version of the catalog at which a copy last took an order about a connector.
- *
- * @param runs whether the copy leads, and so has applied its whole log, and has a part of the connector that is not frozen
- */
-public record LastOrder(String connector, long version, boolean runs) {}

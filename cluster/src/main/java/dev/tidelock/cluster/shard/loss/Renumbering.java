@@ -1,0 +1,62 @@
+package dev.tidelock.cluster.shard.loss;
+
+import com.google.common.primitives.Longs;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.History;
+import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.state.ShardMachine;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a shard's step ids apart from those of the histories that {@code restore}, {@code adopt} and {@code recover} give up. Each
+ * such <i>fork</i> is named by a version of the catalog. A leader whose log lacks the latest skips ids before it serves.
+ */
+public final class Renumbering {
+    /** The fence is the latest fork for which a skip has been saved. */
+    private static final String RENUMBERED = "!renumbered";
+
+    // Of the unused ids. The least clears the history that simply went on, and chance parts two forks from one state.
+    private static final double LEAST_SHARE = 1.0 / 256;
+    private static final double GREATEST_SHARE = 1.0 / 64;
+
+    private record Skip(int engine, long fork) {}
+
+    private @Nullable Skip last;
+    private int engines;
+    private long unrecordedFork;
+
+    static double anyShare() {
+        return ThreadLocalRandom.current().nextDouble(LEAST_SHARE, GREATEST_SHARE);
+    }
+
+    public synchronized void noteNewEngine() {
+        engines++;
+    }
+
+    /** An operator has the shard go on, and it will serve before the catalog can say so. */
+    public synchronized void noteFork(Catalog catalog) {
+        unrecordedFork = catalog.version() + 1;
+    }
+
+    public synchronized void review(EngineHost leader, ShardMachine.Holdings holdings, Catalog catalog) {
+        History history = catalog.history();
+        // A shard that is made after a fork may have had a namesake in the other history.
+        long restored = holdings.loadedStamp() > 0 ? holdings.loadedStamp() : RestoreMark.stampIn(catalog);
+        long fork = Longs.max(unrecordedFork, restored, history.forkedAt(), history.recoveredAt(leader.shard()));
+        if (fork <= holdings.fence(RENUMBERED)) {
+            return;
+        }
+        var skip = new Skip(engines, fork);
+        if (!skip.equals(last)) {
+            last = skip;
+            double share = anyShare();
+            leader.submit(0, engine -> engine.admin().skipStepIds(share));
+        }
+        // A shard that was never used stays so.
+        if (!holdings.fences().isEmpty()) {
+            leader.submit(0, engine -> engine.admin().saveStepIds(() -> leader.admits(RENUMBERED, fork)));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tidelock.cluster.shard.loss;
+
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Channels;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.copy.Copy;
+import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.engine.KnownRevisions;
+import dev.tidelock.net.Transport;
+import dev.tidelock.replication.Group;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a copy show its neighbours that they were rolled back while its own shard has no leader or is stopped. The steward has
+ * it send its {@link KnownRevisions} every second, so any report may be lost.
+ */
+public final class RevisionReports {
+    private static final long READ_PATIENCE_SECONDS = 10;
+
+    /** A report's first byte, if its shard waits for an operator. */
+    private static final byte STOPPED = 1;
+
+    /** In place of a server. */
+    private static final String ANY_STOPPED = "";
+
+    private record Sender(int receiver, int shard, String server) {}
+
+    /** What a copy's log says through {@code readIndex}, while it has applied that far and no further. */
+    private record Scan(long appliedIndex, long readIndex, KnownRevisions known) {}
+
+    private final Transport transport;
+    private final Leaders leaders;
+    private final Calls calls;
+    private final IntFunction<@Nullable EngineHost> hosts;
+    private final Set<Integer> beingRead = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Scan> scans = new ConcurrentHashMap<>();
+
+    /** The latest term in which the receiving shard's engine has heard each. */
+    private final Map<Sender, Long> heardInTerm = new ConcurrentHashMap<>();
+
+    public RevisionReports(Transport transport, Leaders leaders, Calls calls, IntFunction<@Nullable EngineHost> hosts) {
+        this.transport = transport;
+        this.leaders = leaders;
+        this.calls = calls;
+        this.hosts = hosts;
+        transport.onMessage(Channels.REVISIONS, (server, message) -> receive(server, ByteBuffer.wrap(message)));
+    }
+
+    public void review(Catalog catalog, Copy copy, boolean stopped) {
+        int shard = copy.shard();
+        if (!copy.started() || !isSilent(copy, stopped)) {
+            scans.remove(shard);
+        } else if (copy.machine() instanceof ShardMachine data
+                && !Leaders.neighbours(catalog, shard).isEmpty()
+                && beingRead.add(shard)) {
+            var _ = calls.background(() -> {
+                try {
+                    report(catalog, copy, data, stopped);
+                } catch (ClusterException stillOpening) {
+                    // The next review reads its log again.
+                } finally {
+                    beingRead.remove(shard);
+                }
+            });
+        }
+    }
+
+    /** Whether the neighbour has said what it knows, and that it will run no engine that could say more. */
+    public boolean hasHeardStop(EngineHost leader, int neighbour) {
+        return hasHeard(leader, neighbour, ANY_STOPPED);
+    }
+
+    public boolean hasHeard(EngineHost leader, int neighbour, String server) {
+        return heardInTerm.getOrDefault(new Sender(leader.shard(), neighbour, server), 0L) == leader.term();
+    }
+
+    /** A copy that has restarted applies nothing until it has a leader, so most of what it knows may be in its log. */
+    private void report(Catalog catalog, Copy copy, ShardMachine data, boolean stopped) {
+        long applied = copy.position();
+        Scan scan = scans.remove(copy.shard());
+        if (scan == null || scan.appliedIndex() != applied) {
+            scan = new Scan(applied, applied, data.knownRevisions());
+        }
+        KnownRevisions known = scan.known();
+        for (long index = scan.readIndex(); isSilent(copy, stopped); ) {
+            Group.Records next = Waiting.result(
+                    copy.group().readUnapplied(index).orTimeout(READ_PATIENCE_SECONDS, TimeUnit.SECONDS));
+            if (copy.position() != applied) {
+                return;
+            } else if (next.lastIndex() == index) {
+                scans.put(copy.shard(), new Scan(applied, index, known));
+                send(
+                        catalog,
+                        copy.shard(),
+                        ByteString.copyFrom(new byte[] {stopped ? STOPPED : 0}).concat(known.encode()));
+                return;
+            }
+            next.records().forEach(record -> ShardMachine.addTo(known, record));
+            index = next.lastIndex();
+        }
+    }
+
+    private static boolean isSilent(Copy copy, boolean stopped) {
+        return stopped || copy.leader() == null || copy.awaitsCatalog();
+    }
+
+    private void send(Catalog catalog, int shard, ByteString known) {
+        LossNotices.tellNeighbours(transport, leaders, Channels.REVISIONS, catalog, shard, known);
+    }
+
+    private void receive(String server, ByteBuffer message) {
+        var sender = new Sender(message.getInt(), message.getInt(), message.get() == STOPPED ? ANY_STOPPED : server);
+        ByteString known = ByteString.copyFrom(message);
+        EngineHost host = hosts.apply(sender.receiver());
+        if (host != null) {
+            host.submit(0, engine -> {
+                engine.admin().hearRevisions(known);
+                heardInTerm.put(sender, host.term());
+            });
+        }
+    }
+}

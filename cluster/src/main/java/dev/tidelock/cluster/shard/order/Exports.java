@@ -1,0 +1,156 @@
+package dev.tidelock.cluster.shard.order;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.copy.Copies;
+import dev.tidelock.cluster.shard.query.Letters;
+import dev.tidelock.cluster.shard.query.Queries;
+import dev.tidelock.engine.Admin;
+import dev.tidelock.engine.Move;
+import dev.tidelock.engine.Portion;
+import dev.tidelock.engine.Shipment;
+import dev.tidelock.engine.Space;
+import dev.tidelock.engine.Stock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the catalog's leader how much a part holds, and hands it out in pieces. Neither changes the part. */
+public final class Exports {
+    /** Longer than the delivery of a piece may take. */
+    private static final Duration ABANDONED_AFTER = Duration.ofSeconds(20);
+
+    /** Empty if the part is not there. */
+    public record Stocks(List<Stock> all) {}
+
+    /**
+     * Asks for one piece of a drained part's contents.
+     *
+     * @param ticket from the piece before
+     * @param moves with piece 0 only
+     */
+    public record Fetch(
+            int shard, long deployment, long ticket, int number, List<Move> moves, Portion portion, int bytes) {}
+
+    /** The record is null if this server did not hand out the piece before. */
+    public record Piece(@Nullable ByteString record, long ticket, boolean more) {}
+
+    public static final Method<Queries.PartOf, Stocks> COUNT =
+            new Method<>("count", Queries.PartOf.class, Stocks.class);
+    public static final Method<Queries.PartOf, Space> SPACE = new Method<>("space", Queries.PartOf.class, Space.class);
+    public static final Method<Fetch, Piece> FETCH = new Method<>("export", Fetch.class, Piece.class);
+
+    private static final Piece LOST = new Piece(null, 0, false);
+
+    /** Keeps its latest piece, for a request that is repeated. */
+    private static final class Export {
+        /** Two shipments of the same moves may be cut differently, so each has its own. */
+        final long ticket = ThreadLocalRandom.current().nextLong();
+
+        private final Shipment shipment;
+        private int number = -1;
+        private Piece latest = LOST;
+
+        Export(Shipment shipment) {
+            this.shipment = shipment;
+        }
+
+        synchronized Piece piece(Fetch fetch) {
+            if (fetch.number() == number + 1) {
+                number++;
+                latest = new Piece(shipment.next(fetch.bytes()), ticket, shipment.hasMore());
+            }
+            return fetch.number() == number ? latest : LOST;
+        }
+    }
+
+    private final Copies copies;
+    private final Cache<Long, Export> open =
+            CacheBuilder.newBuilder().expireAfterAccess(ABANDONED_AFTER).build();
+
+    Exports(Copies copies) {
+        this.copies = copies;
+    }
+
+    void serve(Calls calls) {
+        calls.serve(
+                COUNT,
+                part -> new Stocks(Waiting.result(copies.requireHost(part.shard())
+                        .<List<Stock>>ask((engine, done) -> engine.admin().count(part.deployment(), done::complete)))));
+        calls.serve(
+                SPACE,
+                part -> Waiting.result(copies.requireHost(part.shard())
+                        .<Space>ask(
+                                (engine, done) -> done.complete(engine.admin().space(part.deployment())))));
+        calls.serve(FETCH, this::fetch);
+    }
+
+    private Piece fetch(Fetch fetch) {
+        Export export = fetch.number() == 0 ? new Export(capture(fetch)) : open.getIfPresent(fetch.ticket());
+        if (export == null) {
+            return LOST;
+        }
+        Piece piece = export.piece(fetch);
+        if (piece.more()) {
+            open.put(export.ticket, export);
+            // The cache would let go of an abandoned export's items only when it is next used.
+            CompletableFuture.delayedExecutor(ABANDONED_AFTER.toSeconds() + 1, TimeUnit.SECONDS)
+                    .execute(open::cleanUp);
+        } else {
+            open.invalidate(export.ticket);
+        }
+        return piece;
+    }
+
+    private List<Move> withLettersRead(Fetch fetch) {
+        List<Move> moves = new ArrayList<>();
+        Map<String, Admin.Page> latestByBuffer = new HashMap<>();
+        for (Move move : fetch.moves()) {
+            if (move.letter() == null) {
+                moves.add(move);
+                continue;
+            }
+            long number = move.letter().number();
+            Admin.Page page = latestByBuffer.get(move.name());
+            if (page == null || !page.has(number)) {
+                page = page(fetch, move.name(), number);
+                latestByBuffer.put(move.name(), page);
+            }
+            moves.add(move.with(new Move.Letter(
+                    number, page.items().get((int) (number - page.first())).bytes())));
+        }
+        return moves;
+    }
+
+    private Admin.Page page(Fetch fetch, String buffer, long number) {
+        Admin.Page page = Waiting.result(copies.requireHost(fetch.shard()).<Admin.Page>ask((engine, done) -> {
+            if (!engine.admin().page(fetch.deployment(), buffer, number, Letters.MOST_IN_A_RUN, done::complete)) {
+                done.complete(new Admin.Page(number, List.of(), number));
+            }
+        }));
+        if (!page.has(number)) {
+            throw Waiting.unavailable("shard " + fetch.shard() + " cannot read a dead letter now");
+        }
+        return page;
+    }
+
+    private Shipment capture(Fetch fetch) {
+        List<Move> moves = withLettersRead(fetch);
+        return Waiting.result(copies.requireHost(fetch.shard()).<Shipment>ask((engine, done) -> {
+            if (!engine.admin().export(fetch.deployment(), moves, fetch.portion(), done::complete)) {
+                done.completeExceptionally(
+                        Waiting.unavailable("shard " + fetch.shard() + " no longer has what was counted there"));
+            }
+        }));
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tidelock.cluster.shard.warm;
+
+import dev.tidelock.cluster.Directory;
+import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.Output;
+import dev.tidelock.cluster.Server;
+import dev.tidelock.cluster.Venue;
+import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.host.Tally;
+import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.compiler.place.ShardSlot;
+import dev.tidelock.engine.Engine;
+import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Operation;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.PlacementRule;
+import dev.tidelock.net.Loop;
+import dev.tidelock.replication.Appender;
+import dev.tidelock.replication.Group;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connector on real engines that belong to no cluster and save nothing, for a cold server to practise on. */
+public final class MockUp implements Venue, Directory, AutoCloseable {
+    private static final long TERM = 1;
+
+    private final Server self;
+    private final String name;
+    private final Map<Integer, EngineHost> hosts = new HashMap<>();
+    private final Map<String, Route> routes = new HashMap<>();
+    private final Output output = new Output(() -> 0);
+
+    public MockUp(Loop loop, Server self, String name, Connector connector, List<PlacementRule> rules) {
+        this.self = self;
+        this.name = name;
+        for (Part part :
+                Planner.plan(name, 1, connector, rules, ShardSlot.madeUp(rules)).parts()) {
+            Engine engine = CommittedState.empty(part.shard()).lead(TERM, EngineHost.nowNanos());
+            engine.admin().install(part, List.of(), () -> {});
+            hosts.put(
+                    part.shard(),
+                    new EngineHost(
+                            loop,
+                            part.shard(),
+                            TERM,
+                            engine,
+                            new HashMap<>(),
+                            ShardMachine::engineRecord,
+                            new Vacuum(),
+                            new Tally()));
+            part.fragments().stream()
+                    .flatMap(fragment -> fragment.ends().stream())
+                    .filter(end -> end.kind() == End.Kind.PUT || end.kind() == End.Kind.TAKE)
+                    .forEach(end -> routes.put(
+                            end.name(),
+                            new Route(part.shard(), end.kind() == End.Kind.PUT ? Operation.PUT : Operation.TAKE)));
+        }
+        hosts.values().forEach(EngineHost::start);
+    }
+
+    /** Records commit at once, and frames go straight to the other engine. */
+    private final class Vacuum implements EngineHost.Surroundings, Appender {
+        @Override
+        public Appender group() {
+            return this;
+        }
+
+        @Override
+        public boolean suspects(int neighbour) {
+            return false;
+        }
+
+        @Override
+        public void send(long term, Turn.Frame frame) {
+            pass(term, frame.shard(), frame.bytes().toByteArray());
+        }
+
+        @Override
+        public void pass(long term, int toShard, byte[] message) {
+            Objects.requireNonNull(hosts.get(toShard)).receive(message, 0);
+        }
+
+        @Override
+        public void broke(EngineHost host) {}
+
+        @Override
+        public void append(long expectedTerm, byte[] record, Group.Completion completion) {
+            completion.completed(true);
+        }
+    }
+
+    @Override
+    public Server self() {
+        return self;
+    }
+
+    @Override
+    public Directory directory() {
+        return this;
+    }
+
+    @Override
+    public Output output() {
+        return output;
+    }
+
+    @Override
+    public @Nullable Leadership leadership(int shard) {
+        return hosts.get(shard);
+    }
+
+    @Override
+    public @Nullable Route port(String connector, String port) {
+        return connector.equals(name) ? routes.get(port) : null;
+    }
+
+    @Override
+    public List<String> connectors() {
+        return List.of(name);
+    }
+
+    @Override
+    public List<String> ports(String connector) {
+        return connector.equals(name) ? List.copyOf(routes.keySet()) : List.of();
+    }
+
+    @Override
+    public Server leader(int shard) {
+        return self;
+    }
+
+    @Override
+    public List<Server> copies(int shard) {
+        return List.of();
+    }
+
+    @Override
+    public void doubt(int shard) {}
+
+    @Override
+    public CompletableFuture<Boolean> refresh() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void close() {
+        hosts.values().forEach(EngineHost::end);
+    }
+}

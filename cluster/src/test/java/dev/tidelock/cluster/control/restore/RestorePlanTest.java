@@ -1,0 +1,61 @@
+package dev.tidelock.cluster.control.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidelock.cluster.api.Backup;
+import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.CatalogMachine;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Edit;
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.control.place.LiveServers;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.rpc.Codec;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RestorePlanTest {
+    private static final long HEAP_BYTES = 512 << 20;
+
+    @Test
+    void aTwinHasRoomForWhatARunningServerMayHold() {
+        long limitBytes =
+                new MemoryPlan(HEAP_BYTES).shardShare(1, 0, HEAP_BYTES).bytes();
+        assertThatCode(() -> place(limitBytes, null)).doesNotThrowAnyException();
+        assertThatCode(() -> place(HEAP_BYTES, null)).hasMessageContaining("larger heaps");
+    }
+
+    @Test
+    void onlyATwinTakesQueuesThatLaterConnectorsHavePutOverTheirShare() {
+        long itemBytes = MemoryPlan.queueBytes(0, HEAP_BYTES) + 1;
+        assertThatCode(() -> place(itemBytes, HEAP_BYTES)).doesNotThrowAnyException();
+        assertThatCode(() -> place(itemBytes, 2 * HEAP_BYTES)).hasMessageContaining("larger heaps");
+    }
+
+    @Test
+    void aBackupAtTheFirstLevelHasNoNewField() {
+        var capture = new Backup.Capture(1, "s0", 1, true, 0, HEAP_BYTES);
+        assertThat(Codec.write(capture.atLevel(1)).toStringUtf8()).doesNotContain("serverHeapBytes");
+    }
+
+    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void aTwinTakesThoseQueuesFromABackupAtTheFirstLevel() {
+        assertThatThrownBy(() -> place(MemoryPlan.queueBytes(0, HEAP_BYTES) + 1, null))
+                .hasMessageContaining("larger heaps");
+    }
+
+    private static void place(long itemBytes, @Nullable Long sourceHeapBytes) {
+        Catalog catalog =
+                Catalogs.edited(Catalogs.crowd(1), edit -> edit.put(Shard.of(1, "a", false, "s0", List.of("s0"))));
+        var source = new Restore.Source(new Backup.Capture(1, "s0", 1, true, itemBytes, sourceHeapBytes), 0);
+        var request = new Restore("id", Restores.formatsAt(1), Map.of(), List.of(source));
+        var backup = new BackupCatalog(Codec.write(new CatalogMachine.Entry(catalog, Map.of())), Map.of());
+        new RestorePlan(request, backup, catalog, LiveServers.EVERYONE).place(new Edit(catalog), HEAP_BYTES);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tidelock.cluster.shard.loss;
+
+import static dev.tidelock.engine.StoredPart.State.FROZEN;
+import static dev.tidelock.engine.StoredPart.State.IDLE;
+import static dev.tidelock.engine.StoredPart.State.RUNNING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.engine.StoredPart;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Shard 1 against a catalog, at version 1, in which deployment 7 of "q" began on that shard. */
+class StraysTest {
+    private static final Layout HERE = Catalogs.layout(7, 1);
+    private static final Layout AWAY = HERE.moved(1, 2);
+    private static final Layout BACK = AWAY.moved(2, 1);
+
+    private static Catalog catalog(Stage stage, Layout layout) {
+        return Catalogs.edited(Catalog.EMPTY, edit -> edit.put(new Deployment("q", stage, layout, null)));
+    }
+
+    private static ShardMachine.Holdings holding(long deployment, int moves, StoredPart.State state, long fence) {
+        return new ShardMachine.Holdings(List.of(new StoredPart("q", deployment, 1, moves, state)), Map.of("q", fence));
+    }
+
+    private static List<String> orders(ShardMachine.Holdings holdings, Stage stage, Layout layout) {
+        return Strays.missedOrders(1, holdings, catalog(stage, layout)).stream()
+                .map(order -> order.action().name().toLowerCase(Locale.ROOT))
+                .toList();
+    }
+
+    @Test
+    void aPartThatHasMovedBeenReplacedOrBeenUndeployedIsFrozen() {
+        assertThat(orders(holding(7, 0, RUNNING, 1), Stage.RUNNING, AWAY)).containsExactly("freeze");
+        assertThat(orders(holding(7, 0, RUNNING, 1), Stage.RUNNING, BACK)).containsExactly("freeze");
+        assertThat(orders(holding(6, 0, RUNNING, 1), Stage.RUNNING, HERE)).containsExactly("freeze");
+        assertThat(orders(holding(7, 0, RUNNING, 1), Stage.STOPPED, HERE)).containsExactly("freeze");
+    }
+
+    @Test
+    void onlyThePartThatShouldRunIsThawed() {
+        assertThat(orders(holding(7, 0, FROZEN, 1), Stage.RUNNING, HERE)).containsExactly("thaw");
+        assertThat(orders(holding(7, 0, FROZEN, 1), Stage.FREEZING, HERE)).isEmpty();
+        assertThat(orders(holding(7, 0, FROZEN, 1), Stage.RUNNING, BACK)).isEmpty();
+    }
+
+    @Test
+    void aPartThatAnUndeployLeftFrozenIsRetiredUnlessItWasSetAside() {
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.STOPPED, HERE)).containsExactly("retire");
+        assertThat(orders(holding(7, 0, FROZEN, 1), Stage.STOPPED, HERE)).isEmpty();
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.STOPPED, AWAY)).isEmpty();
+        assertThat(orders(holding(6, 0, FROZEN, 0), Stage.STOPPED, HERE)).isEmpty();
+        assertThat(orders(holding(7, 0, FROZEN, 0), Stage.FREEZING, HERE)).isEmpty();
+    }
+
+    @Test
+    void aShardThatIsAheadOfTheViewIsLeftAlone() {
+        assertThat(orders(holding(7, 0, FROZEN, 2), Stage.RUNNING, HERE)).isEmpty();
+        assertThat(orders(holding(7, 2, RUNNING, 1), Stage.MOVING, AWAY)).isEmpty();
+        assertThat(orders(holding(8, 0, RUNNING, 1), Stage.RUNNING, HERE)).isEmpty();
+        assertThat(Losses.waitingFor(1, holding(8, 0, RUNNING, 2), catalog(Stage.RUNNING, HERE)))
+                .isNull();
+    }
+
+    @Test
+    void anEarlierStayOrAnUnfinishedArrivalDoesNotPassForThePart() {
+        Catalog back = catalog(Stage.RUNNING, BACK);
+
+        assertThat(Losses.waitingFor(1, holding(7, 2, RUNNING, 1), back)).isNull();
+        assertThat(Losses.waitingFor(1, holding(7, 0, FROZEN, 1), back)).contains("undeploy q");
+        assertThat(Losses.waitingFor(1, holding(7, 2, IDLE, 1), back)).contains("undeploy q");
+    }
+}
