@@ -97,10 +97,7 @@ record CatalogDirectory(MemberConfig config, CatalogView view, Leaders leaders, 
 
     @Override
     public List<String> connectors() {
-        Catalog catalog = view.get();
-        return catalog.deployments().rows().keySet().stream()
-                .filter(name -> catalog.deployed(name) != null)
-                .toList();
+        return view.get().connectors();
     }
 
     @Override

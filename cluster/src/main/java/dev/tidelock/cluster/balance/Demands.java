@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** What each part asks for, smoothed over its last measurements. It remembers a part through a move or a failover. */
 final class Demands {
@@ -36,11 +35,7 @@ final class Demands {
 
     /** {@code disturbed} connectors are moving, or catching up after that, so their rates mean nothing. */
     void note(Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed, double seconds) {
-        Set<Long> deployed = catalog.deployments().stream()
-                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
-                .map(deployment -> deployment.layout().id())
-                .collect(Collectors.toSet());
-        demands.keySet().removeIf(part -> !deployed.contains(part.deployment()));
+        demands.keySet().removeIf(part -> catalog.deployments().withLayout(part.deployment()) == null);
         for (ServerLoad load : loads) {
             double firing = firing(load);
             double running = running(load.usage());

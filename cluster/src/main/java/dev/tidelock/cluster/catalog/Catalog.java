@@ -2,15 +2,15 @@ package dev.tidelock.cluster.catalog;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.net.Levels;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +24,13 @@ public record Catalog(
         long version,
         Table<String, Enrolment> servers,
         Table<Integer, Shard> shards,
-        Table<String, Deployment> deployments,
+        Deployments deployments,
         Table<String, String> settings) {
     /** Earlier formats read as this one does. Their releases must not run on what this one has written. */
     public static final int FORMAT = 3;
 
     public static final Catalog EMPTY =
-            new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Table.empty(), Table.empty());
+            new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Deployments.EMPTY, Table.empty());
 
     /** The setting that says whether the balancer is on. */
     static final String BALANCING = "balancing";
@@ -80,7 +80,25 @@ public record Catalog(
                 shards.merge(delta.shards),
                 version < horizon ? delta.deployments : deployments.merge(delta.deployments),
                 version < horizon ? delta.settings : settings.merge(delta.settings));
-        return horizon == 0 ? merged : Pruning.apply(merged);
+        return horizon == 0 ? merged : Pruning.apply(merged, Pruning.horizon(this));
+    }
+
+    /**
+     * The names whose rows may be other here than in another catalog, or be missing from one of them. They are few if that is a
+     * recent version of this history.
+     */
+    public Set<String> namesChangedSince(Catalog other) {
+        boolean precedes = other.clusterId.equals(clusterId)
+                && other.version >= Pruning.horizon(this)
+                && history().contains(other.version);
+        if (!precedes) {
+            return Sets.union(
+                    deployments.rows().keySet(), other.deployments.rows().keySet());
+        }
+        Set<String> changed = deployments.since(other.version).rows().keySet();
+        return Pruning.horizon(other) == Pruning.horizon(this)
+                ? changed
+                : Sets.union(changed, other.deployments.keepingNothing());
     }
 
     public History history() {
@@ -159,16 +177,6 @@ public record Catalog(
         return shards.stream().filter(shard -> shard.id() != Shard.CATALOG).toList();
     }
 
-    /** By shard, the sum of the loads of the chosen connectors' parts. */
-    public Map<Integer, Long> loads(Predicate<String> connectors) {
-        Map<Integer, Long> loads = new HashMap<>();
-        deployments.stream()
-                .filter(deployment -> connectors.test(deployment.name()))
-                .flatMap(deployment -> deployment.layout().parts().stream())
-                .forEach(part -> loads.merge(part.shard(), part.load(), Long::sum));
-        return loads;
-    }
-
     /** Empty if there is no such shard. */
     public List<String> copies(int shard) {
         Shard found = shards.get(shard);
@@ -183,9 +191,7 @@ public record Catalog(
 
     /** The names of those that are {@linkplain #deployed deployed}. */
     public List<String> connectors() {
-        return deployments.rows().keySet().stream()
-                .filter(name -> deployed(name) != null)
-                .toList();
+        return List.copyOf(deployments.deployed());
     }
 
     /** As {@link #deployed}, for a name that a user gave. */

@@ -59,7 +59,7 @@ public final class Edit {
         long shared = base.history().lastSharedWith(view);
         take(view.servers(), base.servers(), shared, servers);
         take(view.shards(), base.shards(), shared, shards);
-        take(view.deployments(), base.deployments(), shared, deployments);
+        take(view.deployments().table(), base.deployments().table(), shared, deployments);
         deployments.keySet().removeAll(refuted);
         Map<String, Table.Row<String>> others = new HashMap<>();
         take(view.settings(), base.settings(), shared, others);
@@ -198,7 +198,7 @@ public final class Edit {
                         version(),
                         new Table<>(servers),
                         new Table<>(shards),
-                        new Table<>(deployments),
+                        new Deployments(deployments),
                         new Table<>(settings)),
                 definitions);
     }

@@ -1,8 +1,5 @@
 package dev.tidelock.cluster.catalog;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
@@ -38,24 +35,15 @@ public final class Footprint {
     /** Every server knows where each port and buffer is, which takes about this part of the whole. */
     private static final int LAYOUT_SHARE = 20;
 
-    private static final LoadingCache<Layout, Map<Integer, Long>> PARTS =
-            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(Footprint::ofParts));
-
-    private final Catalog catalog;
-    private final Map<Integer, Long> byShard = new HashMap<>();
+    private final Totals totals;
     private final Map<String, Long> byServer = new HashMap<>();
-    private long all;
-    private long namesBytes;
-    private int names;
 
     public Footprint(Catalog catalog) {
-        this.catalog = catalog;
-        catalog.deployments().stream().forEach(this::add);
+        totals = catalog.deployments().totals();
         for (Shard shard : catalog.dataShards()) {
-            Long bytes = byShard.get(shard.id());
-            if (bytes != null) {
-                shard.holders().forEach(server -> byServer.merge(server, bytes, Long::sum));
-            }
+            shard.holders()
+                    .forEach(server ->
+                            byServer.merge(server, totals.on(shard.id()).bytes(), Long::sum));
         }
     }
 
@@ -106,31 +94,33 @@ public final class Footprint {
     }
 
     /** Refuses an edit that begins a deploy, a change or a move for which some server has no room. Any other must go on. */
-    public static void requireRoom(Catalog before, Catalog delta, long heapBytes) {
-        delta.deployments().stream().filter(next -> begins(before, next)).forEach(next -> {
-            Footprint old = new Footprint(before);
-            Footprint grown = new Footprint(before.merge(delta));
-            grown.catalog.dataShards().stream()
-                    .flatMap(shard -> shard.holders().stream())
-                    .distinct()
-                    .filter(server -> grown.on(server) > old.on(server))
-                    .forEach(server -> requireRoom(
-                            "with " + next.name() + ", the connectors on server " + server + grown.namesInWords()
-                                    + " would take",
-                            grown.on(server),
-                            heapBytes));
-        });
+    public static void requireRoom(Catalog before, Catalog after, long heapBytes) {
+        after.deployments().since(before.version()).stream()
+                .filter(next -> begins(before, next))
+                .findFirst()
+                .ifPresent(next -> {
+                    Footprint old = new Footprint(before);
+                    Footprint grown = new Footprint(after);
+                    after.dataShards().stream()
+                            .flatMap(shard -> shard.holders().stream())
+                            .filter(server -> grown.on(server) > Math.max(old.on(server), limit(heapBytes)))
+                            .forEach(server -> requireRoom(
+                                    "with " + next.name() + ", the connectors on server " + server
+                                            + grown.namesInWords() + " would take",
+                                    grown.on(server),
+                                    heapBytes));
+                });
     }
 
     public long on(String server) {
         long own = byServer.getOrDefault(server, 0L);
-        return own + Math.max(0, all - own) / LAYOUT_SHARE + namesBytes;
+        return own + Math.max(0, totals.partBytes() - own) / LAYOUT_SHARE + totals.nameBytes();
     }
 
     private String namesInWords() {
-        return namesBytes < 1 << 20
+        return totals.nameBytes() < 1 << 20
                 ? ""
-                : " and the records of " + names + " undeployed names (" + (namesBytes >> 20)
+                : " and the records of " + totals.names() + " undeployed names (" + (totals.nameBytes() >> 20)
                         + " MiB, which `undeploy --forget` frees)";
     }
 
@@ -159,38 +149,13 @@ public final class Footprint {
         }
     }
 
-    /** Both layouts of a change, and both places of a move, are in memory for a moment. */
-    private void add(Deployment deployment) {
-        if (deployment.keepsNothing()) {
-            // Their number is bounded.
-            return;
-        }
-        if (deployment.stage() == Deployment.Stage.STOPPED) {
-            names++;
-            namesBytes += NAME_BYTES
-                    + (long) CLOSED_PORT_BYTES
-                            * deployment.layout().closedPorts().size();
-            // Its parts take nothing, and an entry in PARTS would stay for good.
-            return;
-        }
-        Map<Integer, Long> parts = PARTS.getUnchecked(deployment.layout());
-        parts.forEach(this::add);
-        if (deployment.other() != null) {
-            PARTS.getUnchecked(deployment.other()).forEach(this::add);
-        }
-        Deployment.Move move = deployment.move();
-        if (move != null && parts.containsKey(move.from())) {
-            byShard.merge(move.to(), parts.get(move.from()), Long::sum);
-        }
-    }
-
-    private void add(int shard, long bytes) {
-        byShard.merge(shard, bytes, Long::sum);
-        all += bytes;
+    /** Of an undeployed name that keeps something. */
+    static long ofName(Layout retired) {
+        return NAME_BYTES + (long) CLOSED_PORT_BYTES * retired.closedPorts().size();
     }
 
     /** By shard. A layout does not say where its channels are, so they are taken to be spread like the rest. */
-    private static Map<Integer, Long> ofParts(Layout layout) {
+    static Map<Integer, Long> ofParts(Layout layout) {
         Map<Integer, Long> parts = new HashMap<>();
         // The load counts ports, cut wires and fragments.
         layout.parts().forEach(part -> parts.put(part.shard(), END_BYTES * part.load()));

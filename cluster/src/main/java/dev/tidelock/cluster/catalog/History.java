@@ -72,7 +72,8 @@ public final class History {
                                 .isEmpty()
                         && view.shards().changedAlone(catalog.shards(), shared).isEmpty()
                         && view.deployments()
-                                .changedAlone(catalog.deployments(), shared)
+                                .table()
+                                .changedAlone(catalog.deployments().table(), shared)
                                 .isEmpty());
     }
 

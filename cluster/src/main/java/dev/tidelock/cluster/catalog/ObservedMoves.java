@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.engine.Mover.Sighting;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,17 +49,11 @@ public final class ObservedMoves {
 
     /** Forgets what the catalog has caught up with. */
     void review(Catalog catalog) {
-        if (latest.isEmpty()) {
-            return;
-        }
-        Map<Long, Layout> layouts = new HashMap<>();
-        catalog.deployments().stream()
-                .forEach(deployment -> layouts.put(deployment.layout().id(), deployment.layout()));
         latest.forEach((key, seen) -> {
-            Layout layout = layouts.get(key.deployment());
-            boolean stale = layout == null
+            Deployment row = catalog.deployments().withLayout(key.deployment());
+            boolean stale = row == null
                     ? key.deployment() <= catalog.version()
-                    : layout.parts().stream()
+                    : row.layout().parts().stream()
                             .noneMatch(part -> part.origin() == key.origin()
                                     && part.moves() < seen.sighting().moves());
             if (stale && latest.remove(key, seen)) {

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster.catalog;
 
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Deletes the rows of undeployed names that {@linkplain Deployment#keepsNothing keep nothing}. A delta has only rows that exist,
@@ -18,12 +20,12 @@ public final class Pruning {
 
     /** Moves the horizon on once twice as many rows have gathered as are kept. */
     public static void review(Edit edit) {
-        long[] stamps = edit.base().deployments().rows().values().stream()
-                .filter(row -> row.value().keepsNothing())
-                .mapToLong(Table.Row::stamp)
-                .toArray();
-        if (stamps.length >= 2 * KEPT) {
-            Arrays.sort(stamps);
+        Deployments deployments = edit.base().deployments();
+        if (deployments.keepingNothing().size() >= 2 * KEPT) {
+            long[] stamps = deployments.keepingNothing().stream()
+                    .mapToLong(deployments::stamp)
+                    .sorted()
+                    .toArray();
             edit.set(HORIZON, Long.toString(stamps[stamps.length - KEPT - 1]));
         }
     }
@@ -33,15 +35,22 @@ public final class Pruning {
         return Long.parseLong(Objects.requireNonNullElse(catalog.settings().get(HORIZON), "0"));
     }
 
-    static Catalog apply(Catalog catalog) {
+    /** Deletes what lies between an earlier horizon and the catalog's own. A name's version goes with its row, or if it has none. */
+    static Catalog apply(Catalog catalog, long earlierHorizon) {
         long horizon = horizon(catalog);
-        Table<String, Deployment> deployments = catalog.deployments()
-                .without((_, row) -> row.stamp() <= horizon && row.value().keepsNothing());
+        List<String> names = catalog.deployments().keepingNothing().stream()
+                .filter(name -> catalog.deployments().stamp(name) <= horizon)
+                .toList();
+        Deployments deployments = catalog.deployments().without(names);
         String prefix = Subject.connector("").key();
+        Predicate<String> isOld = key -> catalog.settings().stamp(key) <= horizon;
         Table<String, String> settings = catalog.settings()
-                .without((key, row) -> row.stamp() <= horizon
-                        && key.startsWith(prefix)
-                        && deployments.get(key.substring(prefix.length())) == null);
+                .without(Stream.concat(
+                                names.stream().map(name -> prefix + name).filter(isOld),
+                                catalog.settings().keysAfter(earlierHorizon).takeWhile(isOld))
+                        .filter(key ->
+                                key.startsWith(prefix) && deployments.get(key.substring(prefix.length())) == null)
+                        .toList());
         return new Catalog(
                 catalog.format(),
                 catalog.clusterId(),

@@ -34,8 +34,9 @@ public record RecentCall(
 
     /** The oldest first. */
     public static List<RecentCall> in(Catalog catalog) {
-        return catalog.settings().rows().entrySet().stream()
-                .filter(row -> row.getKey().startsWith(PREFIX))
+        return catalog.settings()
+                .startingAt(PREFIX)
+                .takeWhile(row -> row.getKey().startsWith(PREFIX))
                 .map(row -> Codec.read(ByteString.copyFromUtf8(row.getValue().value()), RecentCall.class))
                 .sorted(Comparator.comparingLong(RecentCall::number))
                 .toList();

@@ -28,10 +28,10 @@ public final class ShardAssignment {
 
     public ShardAssignment(Catalog catalog) {
         this.catalog = catalog;
-        Map<Integer, Long> loads = catalog.loads(_ -> true);
+
         for (Shard shard : catalog.dataShards()) {
             if (shard.home() != null && !shard.siteDurable()) {
-                loadByHome.put(shard.home(), loads.getOrDefault(shard.id(), 0L));
+                loadByHome.put(shard.home(), catalog.deployments().load(shard.id()));
             }
         }
         // A server that is away keeps its place, or each one that came back before it would be given a shard.

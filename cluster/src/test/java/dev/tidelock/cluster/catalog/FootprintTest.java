@@ -144,7 +144,7 @@ class FootprintTest {
     private static void requireRoom(Catalog before, Deployment next, long heapBytes) {
         Edit edit = new Edit(before);
         edit.put(next);
-        Footprint.requireRoom(before, edit.entry().delta(), heapBytes);
+        Footprint.requireRoom(before, before.merge(edit.entry().delta()), heapBytes);
     }
 
     private static Shard shard(int id, String... servers) {

@@ -77,7 +77,7 @@ public final class Deployer {
 
     /** Goes on with whatever an earlier leader left unfinished. */
     public void resume() {
-        writer.committed().deployments().stream().filter(Rollout::isNeeded).forEach(deployment -> {
+        writer.committed().deployments().unfinished().filter(Rollout::isNeeded).forEach(deployment -> {
             Lock lock = locks.get(deployment.name());
             if (lock.tryLock()) {
                 try {

@@ -45,7 +45,7 @@ public final class Rollouts {
         this.leaders = leaders;
         this.threads = threads;
         this.room = new Room(
-                () -> writer.committed().deployments().stream(),
+                () -> writer.committed().deployments().unfinished(),
                 (shard, id) -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), SPACE_PATIENCE));
     }
 

@@ -152,7 +152,7 @@ public final class Slots {
     }
 
     private void offerExisting(String replacing, Set<String> remoteSites) {
-        Map<Integer, Long> loads = catalog.loads(name -> !name.equals(replacing));
+
         List<Shard> usable =
                 catalog.dataShards().stream().filter(roster::canRun).toList();
         if (usable.isEmpty()) {
@@ -183,7 +183,9 @@ public final class Slots {
                 String machine = catalog.requireServer(shard.intended().getFirst())
                         .server()
                         .machine();
-                long load = loads.getOrDefault(shard.id(), 0L);
+                Layout.PartPlace going =
+                        running == null ? null : running.layout().part(shard.id());
+                long load = catalog.deployments().load(shard.id()) - (going == null ? 0 : going.load());
                 boolean remote = remoteSites.contains(shard.site());
                 offered.add(new ShardSlot(shard.id(), shard.site(), machine, shard.siteDurable(), load, remote));
             }

@@ -6,7 +6,6 @@ import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Balancer;
 import dev.tidelock.cluster.balance.Decision;
 import dev.tidelock.cluster.catalog.Catalog;
-import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.place.Geography;
@@ -94,7 +93,7 @@ public final class Balancing {
 
     private void review() {
         Catalog catalog = writer.committed();
-        if (catalog.deployments().stream().anyMatch(deployment -> deployment.stage() != Deployment.Stage.STOPPED)) {
+        if (!catalog.deployments().deployed().isEmpty()) {
             latest = Meter.survey(calls, catalog, SPAN, busy() ? geography.roundTripNanos() : Map.of());
             // Under its lock, so that a move that ends meanwhile is either in the catalog or still under way.
             synchronized (balancer) {

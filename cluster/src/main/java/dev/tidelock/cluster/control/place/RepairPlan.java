@@ -77,7 +77,7 @@ public final class RepairPlan {
         List<String> arrivals = new ArrayList<>();
         catalog.shards().stream().forEach(shard -> arrivals.addAll(arriving(shard, shard.intended())));
         CopyPlacer placer = new CopyPlacer(catalog, liveServers);
-        Set<Integer> used = catalog.loads(_ -> true).keySet();
+        Set<Integer> used = catalog.deployments().usedShards();
         List<Shard> urgentFirst = catalog.shards().stream()
                 .filter(liveServers::hasMajority)
                 .sorted(Comparator.<Shard, Boolean>comparing(

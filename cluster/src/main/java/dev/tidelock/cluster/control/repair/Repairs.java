@@ -112,9 +112,7 @@ public final class Repairs {
                 || 2 * unusable.size() >= shard.copies().size()) {
             return false;
         }
-        List<Deployment> users = writer.committed().deployments().stream()
-                .filter(user -> isOn(user.layout(), shard) || isOn(user.other(), shard))
-                .toList();
+        List<Deployment> users = writer.committed().deployments().on(shard.id()).toList();
         // A deploy does not wait for a server that has itself said that its disk is unfit.
         boolean urgent =
                 !users.isEmpty() && roster.hasHeardAll() && unusable.stream().anyMatch(roster::present);

@@ -11,6 +11,7 @@ import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.replication.Group;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,19 +56,30 @@ public final class CatalogWriter {
 
     /** Returns once the edit, and all that it saw, has committed. If {@code decide} throws, or what it begins has no room, nothing changes. */
     public void update(Consumer<Edit> decide) {
-        updateEvenIfStopped(edit -> {
-            Rollbacks.requireWorking(edit.base());
-            decide.accept(edit);
-            Footprint.requireRoom(edit.base(), edit.entry().delta(), MemoryPlan.OF_PROCESS.heapBytes());
-        });
+        Consumer<Edit> ifWorking = edit -> Rollbacks.requireWorking(edit.base());
+        write(
+                ifWorking.andThen(decide),
+                (before, after) -> Footprint.requireRoom(before, after, MemoryPlan.OF_PROCESS.heapBytes()));
     }
 
     public void updateEvenIfStopped(Consumer<Edit> decide) {
+        write(decide, (_, _) -> {});
+    }
+
+    /** {@code check} is given the catalog before and after the edit. */
+    private void write(Consumer<Edit> decide, BiConsumer<Catalog, Catalog> check) {
         CompletableFuture<Void> saved;
         synchronized (this) {
             Edit edit = new Edit(ahead);
             decide.accept(edit);
-            saved = edit.isEmpty() ? lastAppend : append(edit.entry());
+            if (!edit.isEmpty()) {
+                CatalogMachine.Entry entry = edit.entry();
+                Catalog next = ahead.merge(entry.delta());
+                check.accept(ahead, next);
+                lastAppend = append(Codec.write(entry).toByteArray());
+                ahead = next;
+            }
+            saved = lastAppend;
         }
         Waiting.result(saved);
         shareCommittedRows();
@@ -89,12 +101,6 @@ public final class CatalogWriter {
     /** Returns once this server is shown to lead still, so that what it reads next is not out of date. */
     public void confirm() {
         Waiting.result(append(new byte[0]));
-    }
-
-    private CompletableFuture<Void> append(CatalogMachine.Entry entry) {
-        lastAppend = append(Codec.write(entry).toByteArray());
-        ahead = ahead.merge(entry.delta());
-        return lastAppend;
     }
 
     private CompletableFuture<Void> append(byte[] record) {

@@ -16,7 +16,7 @@ import java.util.Map;
  */
 record Namesakes(Map<String, List<CopyReport>> reports) {
     void settle(Edit edit, Catalog view) {
-        for (int id : view.loads(_ -> true).keySet()) {
+        for (int id : view.deployments().usedShards()) {
             Shard viewed = view.shards().get(id);
             Shard logged = edit.base().shards().get(id);
             if (viewed != null

@@ -36,7 +36,9 @@ public final class Losses {
             return view.known() || stored.stream().anyMatch(other -> other != Shard.CATALOG);
         }
         return !view.confirmed()
-                || view.get().deployments().stream()
+                || view.get()
+                        .deployments()
+                        .on(shard)
                         .map(Losses::installed)
                         .anyMatch(layout -> layout != null && layout.shards().contains(shard));
     }
@@ -122,7 +124,8 @@ public final class Losses {
     /** The connectors of which a part should run on the shard, and is not there. */
     public static List<String> lost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
         var parts = Multimaps.index(holdings.parts(), StoredPart::connector);
-        return catalog.deployments().stream()
+        return catalog.deployments()
+                .on(shard)
                 .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
                         && deployment.layout().shards().contains(shard)
                         && parts.get(deployment.name()).stream()

@@ -263,11 +263,6 @@ public final class Leaders {
     }
 
     public static List<Integer> neighbours(Catalog catalog, int shard) {
-        return catalog.deployments().stream()
-                .flatMap(deployment -> deployment.layout().parts().stream())
-                .filter(part -> part.shard() == shard)
-                .flatMap(part -> part.neighbours().stream())
-                .distinct()
-                .toList();
+        return List.copyOf(catalog.deployments().neighbours(shard));
     }
 }

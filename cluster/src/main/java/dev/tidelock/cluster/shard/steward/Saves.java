@@ -62,9 +62,7 @@ final class Saves {
 
     /** A part that has left counts too, and on the catalog's servers every part does, or a copy that is put back would run it again. */
     private boolean changesParts(Catalog catalog) {
-        return catalog.deployments().rows().values().stream()
-                .filter(row -> row.stamp() > seen.version())
-                .map(row -> row.value())
+        return catalog.deployments().since(seen.version()).stream()
                 .flatMap(now -> Stream.concat(
                         Stream.of(now), Stream.ofNullable(seen.deployments().get(now.name()))))
                 .flatMap(deployment -> Stream.concat(Stream.of(Shard.CATALOG), deployment.layout().shards().stream()))
