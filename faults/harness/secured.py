@@ -4,7 +4,7 @@ import json
 import ssl
 from http.client import HTTPException, HTTPSConnection
 
-from harness.cluster import Json, finish, spawn
+from harness.cluster import Json, Result, finish, require, spawn, until
 from harness.servers_by_hand import ByHand
 
 
@@ -30,9 +30,23 @@ class Secured:
 
     def call(self, via: int, method: str, body: Json, token: str = "") -> Json:
         """With the admin's token unless one is given. Empty if no answer came."""
+        text = self.request(via, f"/v1/{method}", json.dumps(body), token)
+        return dict(json.loads(text)) if text else {}
+
+    def request(self, via: int, path: str, body: str | None, token: str = "") -> str:
         link = HTTPSConnection("127.0.0.1", self._cluster.port + 3 * via + 1, context=self._context, timeout=60)
         try:
-            link.request("POST", f"/v1/{method}", json.dumps(body), {"Authorization": f"Bearer {token or self.admin}"})
-            return dict(json.load(link.getresponse()))
+            link.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {token or self.admin}"})
+            return link.getresponse().read().decode()
         except (OSError, HTTPException):
-            return {}
+            return ""
+
+    def cli(self, *words: object, token: str = "") -> Result:
+        return finish(spawn(*words, env=self.env | {"TIDELOCK_TOKEN": token or self.admin}))
+
+    def issue(self, *grants: str) -> Json:
+        """The fields `token` and `id` are a new token's."""
+        return dict(json.loads(self.cli("credentials", "token", "--dir", self.folder, "--json", *grants).check().out))
+
+    def await_health(self) -> None:
+        require(until(lambda: self.cli("status", "--check").code == 0, 90), "the cluster did not become healthy")

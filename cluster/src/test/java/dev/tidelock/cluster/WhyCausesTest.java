@@ -50,8 +50,8 @@ class WhyCausesTest {
         assertThat(await("gap/in", "earlier-seq in").getFirst().text()).contains("client tester", "seq 1,");
         assertThat(await("gap/out", "buffer-empty in->out", "earlier-seq in")
                         .getLast()
-                        .text())
-                .doesNotContain("tester");
+                        .client())
+                .isEqualTo("tester");
         assertThat(cluster.admin().inspect(new Inspect("gap", 0, false)).ports())
                 .flatExtracting(Inspect.PortClients::clients)
                 .containsExactly(new Inspect.Client("tester", 0, 1, 1, 1, 0));

@@ -8,6 +8,7 @@ import dev.tidelock.client.Payload;
 import dev.tidelock.client.PortWriter;
 import dev.tidelock.client.Tidelock;
 import dev.tidelock.client.TidelockException;
+import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -15,6 +16,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.warm.MockUp;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.metrics.Metrics;
@@ -98,7 +100,7 @@ final class Drill {
                         Tunnels.none(network),
                         admin,
                         metrics,
-                        () -> false)) {
+                        new HealthCheck(network.loop(), () -> new Health(false, NAME)))) {
             try {
                 String host = address.getAddress().getHostAddress();
                 practise(

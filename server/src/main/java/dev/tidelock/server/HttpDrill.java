@@ -10,6 +10,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.http.HttpServer;
 import dev.tidelock.server.http.Routes;
@@ -88,7 +89,7 @@ final class HttpDrill {
                 Forwarder.toItself(ports, network),
                 admin,
                 metrics,
-                () -> new Health(true, NAME));
+                new HealthCheck(network.loop(), () -> new Health(true, NAME)));
         return HttpServer.start(address, null, network, routes, admin, metrics);
     }
 

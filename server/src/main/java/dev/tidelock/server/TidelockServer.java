@@ -11,6 +11,7 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.grpc.GrpcServer;
 import dev.tidelock.server.http.HttpServer;
@@ -32,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,11 +124,13 @@ public final class TidelockServer implements AutoCloseable {
             listeners.register(admin::close);
             CompletableFuture<Void> started =
                     warmUp == null ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
-            Supplier<Health> health = () -> {
+            var health = new HealthCheck(loop, () -> {
                 Health now = authenticator.fault().isPresent() ? TURNING_AWAY : member.health();
                 return now.ready() && !started.isDone() ? WARMING_UP : now;
-            };
-            var metrics = new Metrics(member::readings, () -> health.get().ready());
+            });
+            var metrics = new Metrics(
+                    member::readings, () -> health.readiness().join().ready());
+            metrics.watchLog(LogBuffer::droppedLines);
             if (certificate != null) {
                 parts.register(certificate).start();
                 member.reportCertificate(certificate::status);
@@ -151,7 +153,7 @@ public final class TidelockServer implements AutoCloseable {
                             new Tunnels(network, handler -> member.service("tunnels", handler)),
                             admin,
                             metrics,
-                            () -> health.get().ready())));
+                            health)));
             listeners.register(listen(
                     config.http(),
                     () -> HttpServer.start(addresses.http(), certificate, network, routes, admin, metrics)));

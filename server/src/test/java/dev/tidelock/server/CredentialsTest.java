@@ -16,9 +16,6 @@ import dev.tidelock.server.security.Authority;
 import dev.tidelock.server.security.Grants;
 import dev.tidelock.server.security.ServerCredentials;
 import dev.tidelock.server.security.Token;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -56,16 +53,13 @@ class CredentialsTest {
 
     CredentialsTest(@TempDir Path folder) throws IOException {
         this.folder = folder;
-        authority = Authority.create(folder);
-        credentials = Authority.open(folder).issueServer("any", List.of());
-        cluster = ThrowawayCluster.start(3, server -> server.credentials(credentials.directory()));
+        var secured = new SecuredCluster(folder, 3);
+        authority = secured.authority;
+        credentials = secured.credentials;
+        cluster = secured.cluster;
+        https = secured.https;
         cluster.deploy("orders", "import reo.fifo; orders(in, out) { fifo<10000>(in, out) }");
         cluster.deploy("payroll", "import reo.fifo; payroll(in, out) { fifo<10>(in, out) }");
-        var tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(credentials.authorityCertificate().toFile())
-                .build();
-        https = HttpClient.newBuilder().sslContext(tls.context()).build();
     }
 
     @AfterAll

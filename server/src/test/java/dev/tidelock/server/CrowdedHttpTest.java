@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.net.ServerLoop;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.http.HttpServer;
 import dev.tidelock.server.http.Routes;
@@ -56,7 +57,13 @@ class CrowdedHttpTest {
     private static HttpServer listen(StubMember member, Network network, AdminApi admin) throws IOException {
         var metrics = new Metrics(member::readings, () -> true);
         Forwarder forwarder = Forwarder.toItself(new Ports(member, metrics), network);
-        var routes = new Routes("localhost", Authenticator.OPEN, forwarder, admin, metrics, member::health);
+        var routes = new Routes(
+                "localhost",
+                Authenticator.OPEN,
+                forwarder,
+                admin,
+                metrics,
+                new HealthCheck(network.loop(), member::health));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpServer.start(address, null, network, routes, admin, metrics);
     }

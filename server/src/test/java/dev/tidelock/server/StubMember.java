@@ -15,6 +15,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.engine.Door;
 import dev.tidelock.model.Operation;
+import dev.tidelock.net.ServerLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +42,7 @@ final class StubMember implements Member, Directory {
 
     final StubShard shard = new StubShard();
     final CompletableFuture<Boolean> doubted = new CompletableFuture<>();
+    final CompletableFuture<ServerLoop> loop = new CompletableFuture<>();
     volatile String clusterId = "home";
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
@@ -65,7 +67,13 @@ final class StubMember implements Member, Directory {
                 .http(free.get(1))
                 .build();
         var member = new StubMember(config);
-        member.server.complete(TidelockServer.start(config, (_, _) -> member, warmUp));
+        member.server.complete(TidelockServer.start(
+                config,
+                (_, loop) -> {
+                    member.loop.complete(loop);
+                    return member;
+                },
+                warmUp));
         return member;
     }
 

@@ -118,6 +118,12 @@ final class CredentialsCommand {
                 description = "CONNECTOR/* for connectors that it may deploy and look into; * adds the servers.")
         List<String> admin = new ArrayList<>();
 
+        @Option(
+                names = "--monitor",
+                paramLabel = "PATTERN",
+                description = "Connectors whose metrics it may read, and nothing else of them; * for all.")
+        List<String> monitor = new ArrayList<>();
+
         @Option(names = "--lifetime", paramLabel = "TIME", description = "Default: 365d")
         Duration lifetime = Authority.DEFAULT_TOKEN_LIFETIME;
 
@@ -132,15 +138,16 @@ final class CredentialsCommand {
         @Override
         public Integer call() throws IOException {
             boolean operates = !put.isEmpty() || !take.isEmpty();
-            if (operates ? clients.isEmpty() : admin.isEmpty()) {
-                throw Failure.badInput("a token needs --admin, or --client together with --put or --take");
+            if (operates ? clients.isEmpty() : admin.isEmpty() && monitor.isEmpty()) {
+                throw Failure.badInput("a token needs --admin, --monitor, or --client together with --put or --take");
             }
             if (!Authority.exists(folder.path)) {
                 throw Failure.badInput(folder.path + " holds no authority. `tidelock credentials init` makes one.");
             }
             Token token;
             try {
-                token = Authority.open(folder.path).issueToken(new Grants(clients, put, take, admin), lifetime);
+                token = Authority.open(folder.path)
+                        .issueToken(new Grants(clients, put, take, admin, monitor), lifetime);
             } catch (IllegalArgumentException e) {
                 throw Failure.badInput(String.valueOf(e.getMessage()));
             }

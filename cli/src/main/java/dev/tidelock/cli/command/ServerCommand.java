@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.memory.HeapSizer;
 import dev.tidelock.cli.memory.HeapToucher;
+import dev.tidelock.server.LogBuffer;
 import dev.tidelock.server.ServerConfig;
 import dev.tidelock.server.TidelockServer;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -107,8 +109,12 @@ final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         TidelockServer.reportBugsOfAllThreads();
+        LogBuffer log = LogBuffer.install();
+        var running = new AtomicReference<TidelockServer>();
+        // One hook, since hooks run side by side and a server logs as it closes.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running.get(), log), "shutdown"));
         TidelockServer server = start();
-        Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+        running.set(server);
         if (Boolean.getBoolean("tidelock.heap.elastic")) {
             HeapSizer.start(server::holdsCopies);
         } else {
@@ -120,6 +126,17 @@ final class ServerCommand implements Callable<Integer> {
             throw Failure.badInput(String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
         return 0;
+    }
+
+    private static void stop(@Nullable TidelockServer server, LogBuffer log) {
+        try {
+            if (server != null) {
+                server.close();
+            }
+        } catch (RuntimeException e) {
+            Output.note("Could not stop cleanly: " + Throwables.getStackTraceAsString(e));
+        }
+        var _ = log.awaitWritten();
     }
 
     private static void prepareForLoad(TidelockServer server) {

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -33,12 +34,12 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
     List<Why.Cause> of(String port, Collection<Explanation.Cause> causes) {
         int shard =
                 requireNonNull(deployment.layout().ports().get(port)).place().shard();
-        List<Why.Cause> worded = new ArrayList<>(heldBack(port, shard, true));
+        List<Why.Cause> worded = new ArrayList<>(heldBack(port, shard));
         turnsClientsAway(port, shard).ifPresent(worded::add);
         for (Explanation.Cause cause : causes) {
             List<Why.Cause> exact = switch (cause.kind()) {
                 // The sink of a lossy looks held while it cannot tell whether a take waits.
-                case NO_PUT, NO_TAKE, OVER_LIMIT, IN_DOUBT -> heldBack(cause, port);
+                case NO_PUT, NO_TAKE, OVER_LIMIT, IN_DOUBT -> heldBack(cause.name(), cause.shard());
                 case BUFFER_FULL ->
                     isOverLimit(cause.name()) ? List.of(overLimit(cause.name(), cause.shard())) : List.of();
                 case UNREACHABLE -> asleep(ends.whyAsleep(cause.shard()));
@@ -65,16 +66,8 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
                         "port-full", port, leaders.lastKnown(shard), Problems.fullPort(deployment, port, cause)));
     }
 
-    private List<Why.Cause> heldBack(Explanation.Cause cause, String askedPort) {
-        return heldBack(cause.name(), cause.shard(), cause.name().equals(askedPort));
-    }
-
-    /**
-     * What keeps the requests at a port from counting.
-     *
-     * @param namesClients only at the port that was asked about, since the right to ask covers no other
-     */
-    private List<Why.Cause> heldBack(String port, int shard, boolean namesClients) {
+    /** What keeps the requests at a port from counting. */
+    private List<Why.Cause> heldBack(String port, int shard) {
         EndReport end = ends.port(port);
         if (end == null) {
             return List.of();
@@ -82,25 +75,23 @@ record Wording(Deployment deployment, Catalog catalog, Leaders leaders, EndCensu
         List<ClientReport> early =
                 end.clients().stream().filter(client -> client.missingSeq() > 0).toList();
         String operation = end.kind() == End.Kind.PUT ? "put" : "take";
-        List<String> texts = new ArrayList<>(early.stream()
-                .limit(namesClients ? CLIENTS_NAMED : 0)
-                .map(client -> "a %s of client %s at %s waits for its seq %d, which has not arrived"
-                        .formatted(operation, client.client(), place(port), client.missingSeq()))
-                .toList());
-        if (texts.size() < early.size()) {
-            int rest = early.size() - texts.size();
-            texts.add("a %s of %d %s%s at %s waits for an earlier seq, which has not arrived"
-                    .formatted(
-                            operation,
-                            rest,
-                            texts.isEmpty() ? "" : "more ",
-                            rest == 1 ? "client" : "clients",
-                            place(port)));
+        String server = leaders.lastKnown(shard);
+        List<Why.Cause> causes = new ArrayList<>();
+        for (ClientReport client : Iterables.limit(early, CLIENTS_NAMED)) {
+            String text = "a %s of client %s at %s waits for its seq %d, which has not arrived"
+                    .formatted(operation, client.client(), place(port), client.missingSeq());
+            causes.add(new Why.Cause("earlier-seq", port, server, text, client.client()));
         }
-        return Stream.concat(
-                        texts.stream().map(text -> new Why.Cause("earlier-seq", port, leaders.lastKnown(shard), text)),
-                        end.overLimit() ? Stream.of(overLimit(port, shard)) : Stream.empty())
-                .toList();
+        int rest = early.size() - causes.size();
+        if (rest > 0) {
+            String text = "a %s of %d more %s at %s waits for an earlier seq, which has not arrived"
+                    .formatted(operation, rest, rest == 1 ? "client" : "clients", place(port));
+            causes.add(new Why.Cause("earlier-seq", port, server, text));
+        }
+        if (end.overLimit()) {
+            causes.add(overLimit(port, shard));
+        }
+        return causes;
     }
 
     /** The reading half of a split buffer that is over its limit grants no credit, so the writing half looks full. */

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,21 @@ public record Why(String port) {
      * One thing that is missing.
      *
      * @param kind no-put, no-take, earlier-seq, buffer-full, buffer-empty, buffer-unread, in-doubt, over-limit, unreachable, structure, or
-     *     incomplete if there was no time to follow every buffer
+     *     incomplete if there was no time to follow every buffer, or hidden if the token does not cover it
      * @param name of the port, buffer, cell or shard
      * @param server where the cause lies
+     * @param client whose request it is about, if one's
      */
-    public record Cause(String kind, String name, @Nullable String server, String text) {}
+    public record Cause(
+            String kind,
+            String name,
+            @Nullable String server,
+            String text,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String client) {
+        public Cause(String kind, String name, @Nullable String server, String text) {
+            this(kind, name, server, text, null);
+        }
+    }
 }

@@ -28,6 +28,7 @@ import dev.tidelock.model.NearNames;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.Grants;
+import dev.tidelock.server.security.Visibility;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -189,40 +190,19 @@ public final class AdminApi implements AutoCloseable {
         } else {
             requireAnyAdmin(grants);
         }
-        Status.Reply all = cluster.status(request);
-        return new Status.Reply(
-                all.answeredBy(),
-                all.level(),
-                all.servers(),
-                all.underReplicated(),
-                all.unavailable(),
-                all.catalog(),
-                all.shards(),
-                all.connectors().stream()
-                        .filter(connector -> grants.administers(connector.name()))
-                        .toList(),
-                all.unconfirmed());
+        return new Visibility(grants).of(cluster.status(request));
     }
 
     private Top.Reply top(Top request, Grants grants) {
         requireAnyAdmin(grants);
-        Top.Reply all = cluster.top(request);
-        return new Top.Reply(
-                all.connectors().stream()
-                        .filter(connector -> grants.administers(connector.name()))
-                        .toList(),
-                all.servers(),
-                all.balancing(),
-                all.moves().stream()
-                        .filter(move -> move.connector() == null || grants.administers(move.connector()))
-                        .toList());
+        return new Visibility(grants).of(cluster.top(request));
     }
 
     private Why.Reply why(Why request, Grants grants) {
         if (!grants.allowsEither(request.port())) {
             requireAdmin(grants, request.port().split("/", 2)[0]);
         }
-        return cluster.why(request);
+        return new Visibility(grants).of(cluster.why(request));
     }
 
     private static <T extends Record> Method<T> onConnector(

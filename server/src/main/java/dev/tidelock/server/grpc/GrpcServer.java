@@ -9,6 +9,7 @@ import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.net.Sockets;
 import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.PortResponse;
@@ -35,7 +36,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,7 @@ public final class GrpcServer implements Closeable {
             Tunnels tunnels,
             AdminApi admin,
             Metrics metrics,
-            BooleanSupplier ready)
+            HealthCheck health)
             throws IOException {
         MemoryPlan plan = MemoryPlan.OF_PROCESS;
         var buffers = new CallBuffers(plan, metrics);
@@ -162,8 +162,8 @@ public final class GrpcServer implements Closeable {
                 .permitKeepAliveWithoutCalls(true)
                 .addService(Reflection.withSchema(portsService, PortsGrpc.getServiceDescriptor()))
                 .addService(Reflection.withSchema(adminService.definition(), AdminGrpc.getServiceDescriptor()))
-                .addService(
-                        Reflection.withSchema(new HealthService(ready).definition(), HealthGrpc.getServiceDescriptor()))
+                .addService(Reflection.withSchema(
+                        new HealthService(health, network).definition(), HealthGrpc.getServiceDescriptor()))
                 .addService(Reflection.service(adminService));
         buffers.install(builder);
         if (certificate != null) {

@@ -3,6 +3,8 @@ package dev.tidelock.server.grpc;
 import com.google.common.io.ByteStreams;
 import dev.tidelock.client.proto.AdminGrpc;
 import dev.tidelock.client.proto.PortsGrpc;
+import dev.tidelock.server.api.HealthCheck;
+import dev.tidelock.server.api.Network;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
@@ -10,13 +12,13 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /** gRPC's standard health check, which answers as {@code /readyz} does. Anybody may call it, so it reads only short requests. */
 final class HealthService {
@@ -25,10 +27,12 @@ final class HealthService {
     /** The empty name stands for the whole server. */
     private static final Set<String> SERVICES = Set.of("", PortsGrpc.SERVICE_NAME, AdminGrpc.SERVICE_NAME);
 
-    private final BooleanSupplier ready;
+    private final HealthCheck health;
+    private final Network network;
 
-    HealthService(BooleanSupplier ready) {
-        this.ready = ready;
+    HealthService(HealthCheck health, Network network) {
+        this.network = network;
+        this.health = health;
     }
 
     ServerServiceDefinition definition() {
@@ -47,9 +51,18 @@ final class HealthService {
                     Status.NOT_FOUND.withDescription("there is no such service").asException());
             return;
         }
-        ServingStatus status = ready.getAsBoolean() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
-        reply.onNext(HealthCheckResponse.newBuilder().setStatus(status).build());
-        reply.onCompleted();
+        // With a handler set, a reply to a cancelled call is dropped instead of thrown.
+        ((ServerCallStreamObserver<HealthCheckResponse>) reply).setOnCancelHandler(() -> {});
+        var _ = health.readiness()
+                .thenAcceptAsync(
+                        now -> {
+                            ServingStatus status = now.ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+                            reply.onNext(HealthCheckResponse.newBuilder()
+                                    .setStatus(status)
+                                    .build());
+                            reply.onCompleted();
+                        },
+                        network.current());
     }
 
     /** A request that is too long or malformed names no service. gRPC would log a stack trace for an exception. */

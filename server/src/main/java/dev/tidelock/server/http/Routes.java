@@ -1,16 +1,17 @@
 package dev.tidelock.server.http;
 
 import dev.tidelock.cluster.AdminCall;
-import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.AdminJson;
 import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.HealthCheck;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Forwarder;
 import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.Authenticator;
+import dev.tidelock.server.security.Visibility;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -47,27 +48,24 @@ public final class Routes {
             Forwarder forwarder,
             AdminApi admin,
             Metrics metrics,
-            Supplier<Health> health) {
+            HealthCheck health) {
         this.authenticator = authenticator;
         guard = authenticator.equals(Authenticator.OPEN) ? new BrowserGuard(host) : null;
 
         for (String path : ConsoleFiles.paths()) {
-            open(path, () -> ConsoleFiles.read(path));
+            open(path, () -> offThread(() -> ConsoleFiles.read(path)));
         }
-        open("/healthz", () -> Reply.json(200, Map.of("healthy", true)));
-        open("/readyz", () -> {
-            Health now = health.get();
-            return Reply.json(now.ready() ? 200 : 503, now);
-        });
+        open(
+                "/healthz",
+                () -> health.isAlive().thenApply(alive -> Reply.json(alive ? 200 : 503, Map.of("healthy", alive))));
+        open("/readyz", () -> health.readiness().thenApply(now -> Reply.json(now.ready() ? 200 : 503, now)));
         guarded(
                 "/metrics",
                 READ,
-                _ -> new Endpoint(
+                pass -> new Endpoint(
                         0,
-                        (_, _) -> CompletableFuture.supplyAsync(
-                                () -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape()),
-                                Thread::startVirtualThread)));
-
+                        (_, _) -> offThread(() -> Reply.bytes(
+                                Metrics.CONTENT_TYPE, metrics.scrape(new Visibility(pass.grants())::covers)))));
         var ports = new PortRoutes(forwarder);
         for (String name : PortRoutes.methods()) {
             guarded(
@@ -124,8 +122,13 @@ public final class Routes {
         return new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/")).rawPath();
     }
 
-    private void open(String path, Supplier<Reply> reply) {
-        routes.put(path, new Route(READ, _ -> Endpoint.answering(reply.get())));
+    /** For what may block, which a connection's thread must not. */
+    private static CompletableFuture<Reply> offThread(Supplier<Reply> reply) {
+        return CompletableFuture.supplyAsync(reply, Thread::startVirtualThread);
+    }
+
+    private void open(String path, Supplier<CompletableFuture<? extends Reply>> reply) {
+        routes.put(path, new Route(READ, _ -> new Endpoint(0, (_, _) -> reply.get())));
     }
 
     private void guarded(String path, Set<HttpMethod> methods, Function<AccessGrant, Endpoint> endpoint) {

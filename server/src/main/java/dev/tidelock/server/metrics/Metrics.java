@@ -5,11 +5,13 @@ import dev.tidelock.model.Operation;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One server's Prometheus metrics. No label takes its value from a client. */
@@ -53,6 +56,7 @@ public final class Metrics {
             .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 10, 60)
             .withoutExemplars()
             .register(registry);
+    private final Supplier<List<Reading>> readings;
     private final Outcomes puts = outcomes("put");
     private final Outcomes takes = outcomes("take");
 
@@ -65,7 +69,7 @@ public final class Metrics {
             DistributionDataPoint waitSeconds) {}
 
     public Metrics(Supplier<List<Reading>> readings, BooleanSupplier ready) {
-        registry.register(new ReadingCollector(readings));
+        this.readings = readings;
         List.of("shard", "memory", "reader").forEach(pauses::initLabelValues);
         gauge("ready", "1 if /readyz would answer 200.", () -> ready.getAsBoolean() ? 1 : 0);
         Runtime runtime = Runtime.getRuntime();
@@ -112,6 +116,14 @@ public final class Metrics {
                 () -> expires.get().getEpochSecond());
     }
 
+    public void watchLog(Supplier<Number> droppedLines) {
+        CounterWithCallback.builder()
+                .name(PREFIX + "log_lines_dropped")
+                .help("Lines that were lost since standard error was not read in time.")
+                .callback(callback -> callback.call(droppedLines.get().doubleValue()))
+                .register(registry);
+    }
+
     public void streamShed() {
         shed.inc();
     }
@@ -140,10 +152,14 @@ public final class Metrics {
         streams.dec();
     }
 
-    public byte[] scrape() {
+    /** Blocks while the server's loop stands still. */
+    public byte[] scrape(Predicate<Reading> shown) {
+        MetricSnapshots.Builder all = MetricSnapshots.builder();
+        registry.scrape().forEach(all::metricSnapshot);
+        Readings.families(readings.get().stream().filter(shown)).forEach(all::metricSnapshot);
         var text = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+            PrometheusTextFormatWriter.create().write(text, all.build());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

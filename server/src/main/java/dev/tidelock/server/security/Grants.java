@@ -11,8 +11,10 @@ import java.util.List;
  * @param put the ports, as {@code CONNECTOR/PORT}, to which it may put
  * @param take the ports from which it may take
  * @param admin {@code CONNECTOR/*} for the connectors that it may deploy and look into; {@code *} adds the servers
+ * @param monitor further connectors whose metrics it may read, written as {@code admin} is
  */
-public record Grants(List<String> clients, List<String> put, List<String> take, List<String> admin) {
+public record Grants(
+        List<String> clients, List<String> put, List<String> take, List<String> admin, List<String> monitor) {
     public static final Grants ALL = new Grants(List.of("*"), List.of("*"), List.of("*"), List.of("*"));
 
     public Grants {
@@ -20,6 +22,11 @@ public record Grants(List<String> clients, List<String> put, List<String> take, 
         put = List.copyOf(put);
         take = List.copyOf(take);
         admin = List.copyOf(admin);
+        monitor = List.copyOf(monitor);
+    }
+
+    public Grants(List<String> clients, List<String> put, List<String> take, List<String> admin) {
+        this(clients, put, take, admin, List.of());
     }
 
     public boolean owns(String client) {
@@ -34,13 +41,21 @@ public record Grants(List<String> clients, List<String> put, List<String> take, 
         return allows(Operation.PUT, port) || allows(Operation.TAKE, port);
     }
 
-    /** Whether a pattern covers every port that the connector could have, or names the connector. */
     public boolean administers(String connector) {
-        return anyMatches(admin, connector + "/*") || anyMatches(admin, connector);
+        return covers(admin, connector);
+    }
+
+    public boolean monitors(String connector) {
+        return administers(connector) || covers(monitor, connector);
     }
 
     public boolean administersCluster() {
         return admin.contains("*");
+    }
+
+    /** Whether a pattern covers every port that the connector could have, or names the connector. */
+    private static boolean covers(List<String> patterns, String connector) {
+        return anyMatches(patterns, connector + "/*") || anyMatches(patterns, connector);
     }
 
     private static boolean anyMatches(List<String> patterns, String name) {

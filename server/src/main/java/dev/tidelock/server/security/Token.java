@@ -5,6 +5,7 @@ import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -14,7 +15,7 @@ import java.util.UUID;
  * @param id what to list in {@link ServerCredentials#REVOKED} to revoke it
  */
 public record Token(String text, String id, Instant expires, Grants grants) {
-    /** Names the format of the claims, and changes when they do. */
+    /** Names the format of the claims, and changes when one changes its meaning. */
     static final String AUDIENCE = "tidelock.v1";
 
     private static final int LONGEST_BYTES = 32 << 10;
@@ -31,6 +32,7 @@ public record Token(String text, String id, Instant expires, Grants grants) {
                 .withClaim("put", grants.put())
                 .withClaim("take", grants.take())
                 .withClaim("admin", grants.admin())
+                .withClaim("monitor", grants.monitor())
                 .sign(signer)));
         if (token.text().length() > LONGEST_BYTES) {
             throw new IllegalArgumentException(
@@ -41,12 +43,13 @@ public record Token(String text, String id, Instant expires, Grants grants) {
     }
 
     static Token of(DecodedJWT jwt) {
-        var grants = new Grants(list(jwt, "clients"), list(jwt, "put"), list(jwt, "take"), list(jwt, "admin"));
+        var grants = new Grants(
+                list(jwt, "clients"), list(jwt, "put"), list(jwt, "take"), list(jwt, "admin"), list(jwt, "monitor"));
         return new Token(jwt.getToken(), jwt.getId(), jwt.getExpiresAtAsInstant(), grants);
     }
 
     private static List<String> list(DecodedJWT jwt, String claim) {
-        return jwt.getClaim(claim).asList(String.class);
+        return Objects.requireNonNullElse(jwt.getClaim(claim).asList(String.class), List.of());
     }
 
     /** Leaves out the secret. */

@@ -1,30 +1,21 @@
 package dev.tidelock.server.metrics;
 
 import dev.tidelock.cluster.Reading;
-import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the cluster's readings into metrics. */
-final class ReadingCollector implements MultiCollector {
-    private final Supplier<List<Reading>> readings;
+final class Readings {
+    private Readings() {}
 
-    ReadingCollector(Supplier<List<Reading>> readings) {
-        this.readings = readings;
-    }
-
-    @Override
-    public MetricSnapshots collect() {
-        return new MetricSnapshots(
-                readings.get().stream().collect(Collectors.groupingBy(Reading::name)).values().stream()
-                        .map(ReadingCollector::family)
-                        .toList());
+    static Stream<MetricSnapshot> families(Stream<Reading> readings) {
+        return readings.collect(Collectors.groupingBy(Reading::name)).values().stream()
+                .map(Readings::family);
     }
 
     private static MetricSnapshot family(List<Reading> readings) {

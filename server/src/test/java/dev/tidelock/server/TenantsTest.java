@@ -1,0 +1,161 @@
+package dev.tidelock.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidelock.server.Http.Answer;
+import dev.tidelock.server.admin.AdminApi;
+import dev.tidelock.server.security.Grants;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A token sees only what its grants cover. Whatever belongs to others has "secret" in its name. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class TenantsTest {
+    private static final List<String> NONE = List.of();
+
+    private final SecuredCluster secured;
+    private final Http operator;
+    private final Http service;
+    private final Http tenant;
+
+    TenantsTest(@TempDir Path folder) throws IOException, InterruptedException {
+        secured = new SecuredCluster(folder, 1);
+        operator = as(Grants.ALL);
+        service = as(new Grants(List.of("msc-*"), List.of("shared/in"), List.of("shared/msc"), NONE));
+        tenant = as(new Grants(NONE, NONE, NONE, List.of("own/*")));
+        secured.cluster.deploy(
+                "shared", "import reo.fifo; shared(in, msc, secret) { fifo<9>(in, msc) fifo<2>(in, secret) }");
+        secured.cluster.deploy("own", "import reo.fifo; own(in, out) { fifo<9>(in, out) }");
+        secured.cluster.deploy("own_secret", "import reo.fifo; own_secret(in, secret) { fifo<1>(in, secret) }");
+        put("own/in", "secret-writer", 1);
+        put("own_secret/in", "secret-writer", 1);
+        put("shared/in", "secret-writer", 1);
+        put("shared/in", "secret-writer", 2);
+        put("shared/in", "secret-early", 2);
+        put("shared/in", "msc-early", 2);
+        await(() -> operator.post("why", "{'port': 'shared/in'}"), "in->secret is full", "secret-early", "msc-early");
+        await(() -> operator.get("/metrics"), "connector=\"own_secret\"", "connector=\"own\"");
+        await(() -> operator.post("top", "{}"), "in->secret");
+    }
+
+    @AfterAll
+    void stop() {
+        secured.cluster.close();
+    }
+
+    @Test
+    void noAdminCallShowsAServiceWhatIsAnothers() {
+        for (String method : methods()) {
+            for (String request : List.of("{}", "{'port': 'shared/in'}", "{'port': 'shared/msc'}")) {
+                assertThat(service.post(method, request).body()).as(method).doesNotContain("secret", "->");
+            }
+            assertRefused(service, method, requestsAbout("own_secret"));
+            assertRefused(service, method, List.of("{'connector': 'shared'}", "{'name': 'shared'}"));
+        }
+    }
+
+    @Test
+    void noAdminCallShowsATenantAnothersConnector() {
+        for (String method : methods()) {
+            assertRefused(tenant, method, requestsAbout("own_secret"));
+            assertRefused(tenant, method, requestsAbout("absent"));
+            if (!method.equals("trace")) {
+                for (String request :
+                        List.of("{}", "{'connector': 'own'}", "{'port': 'own/in'}", "{'port': 'own/x'}")) {
+                    assertThat(tenant.post(method, request).body()).as(method).doesNotContain("own_secret", "shared");
+                }
+            }
+        }
+        assertThat(tenant.post("top", "{}")
+                        .json()
+                        .at("/servers/0/bufferedItems")
+                        .isNumber())
+                .isFalse();
+    }
+
+    @Test
+    void aServiceIsToldOfItsOwnPortsAndClientsAndThatThereIsMore() {
+        Answer why = service.post("why", "{'port': 'shared/in'}");
+
+        assertThat(why.body()).contains("client msc-early at shared/in");
+        assertThat(why.json().path("causes").findValuesAsText("kind")).contains("hidden");
+    }
+
+    @Test
+    void metricsNameOnlyTheConnectorsThatATokenMonitorsOrAdministers() {
+        Http scraper = as(new Grants(NONE, NONE, NONE, NONE, List.of("*")));
+
+        assertThat(service.get("/metrics").body()).contains("tidelock_ready").doesNotContain("connector=");
+        assertThat(tenant.get("/metrics").body()).contains("connector=\"own\"").doesNotContain("secret", "\"shared\"");
+        assertThat(scraper.get("/metrics").body()).contains("connector=\"own_secret\"");
+        methods().forEach(method -> assertRefused(scraper, method, requestsAbout("own")));
+    }
+
+    @Test
+    void aMistakenNameSuggestsNothingThatIsAnothers() {
+        Http guesser = as(new Grants(List.of("*"), List.of("own_secre/in"), List.of("shared/secre"), NONE));
+
+        for (Answer answer : List.of(
+                guesser.post("put", "{'port': 'own_secre/in', 'client': 'c', 'seq': 1, 'value': 1}"),
+                guesser.post("take", "{'port': 'shared/secre', 'client': 'c', 'seq': 1}"),
+                guesser.post("why", "{'port': 'shared/secre'}"),
+                guesser.post("why", "{'port': 'own_secre/in'}"))) {
+            assertThat(answer.status()).isEqualTo(404);
+            assertThat(answer.body()).doesNotContain("secret");
+        }
+    }
+
+    private List<String> methods() {
+        try (var api = new AdminApi(secured.cluster.admin())) {
+            List<String> methods = new ArrayList<>(api.methods());
+            methods.add("trace");
+            return methods;
+        }
+    }
+
+    private static List<String> requestsAbout(String connector) {
+        return List.of(
+                "{'connector': '" + connector + "'}",
+                "{'name': '" + connector + "'}",
+                "{'port': '" + connector + "/in'}");
+    }
+
+    /** A request that does not suit the method is malformed. No other answer may tell whether its subject exists. */
+    private static void assertRefused(Http caller, String method, List<String> requests) {
+        for (String request : requests) {
+            assertThat(caller.post(method, request).status())
+                    .as(method + request)
+                    .isIn(400, 403);
+        }
+    }
+
+    /** One that comes before its predecessor waits. */
+    private void put(String port, String client, int seq) {
+        var _ = operator.postLater(
+                "put",
+                "{'port': '%s', 'client': '%s', 'seq': %d, 'value': 1, 'timeoutMs': 600000}"
+                        .formatted(port, client, seq));
+    }
+
+    private static void await(Supplier<Answer> ask, String... texts) throws InterruptedException {
+        for (int tries = 0;
+                tries < 600 && !List.of(texts).stream().allMatch(ask.get().body()::contains);
+                tries++) {
+            Thread.sleep(100);
+        }
+        assertThat(ask.get().body()).contains(texts);
+    }
+
+    private Http as(Grants grants) {
+        return secured.as(secured.issue(grants), 0);
+    }
+}
