@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -52,6 +53,7 @@ class ArchitectureTest {
     private static final Pattern TIME_OF_DAY = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.System\\.currentTimeMillis",
+            "dev\\.tidelock\\.net\\.environment\\.Time\\.epochMillis",
             "java\\.util\\.(Date|Calendar)\\..*",
             "java\\.time\\.((Clock|InstantSource)\\..*|\\w+\\.now)"));
 
@@ -67,10 +69,34 @@ class ArchitectureTest {
             "java\\.util\\..*\\.parallel\\w*",
             "java\\.security\\.SecureRandom\\..*",
             TIME_OF_DAY.pattern(),
+            "dev\\.tidelock\\.net\\.environment\\..*",
             "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
             "java\\.net\\.(?!URL(En|De)coder\\.).*",
             "(java\\.nio\\.file|java\\.nio\\.channels|io\\.netty|io\\.grpc)\\..*",
             "com\\.google\\.common\\.base\\.(Stopwatch|Ticker)\\..*"));
+
+    /** Clocks, timers, new threads, random sources, the heap and files, matched against OWNER.MEMBER(PARAMETERS) of each call. */
+    private static final Pattern PAST_THE_ENVIRONMENT = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode).*",
+            "java\\.time\\.((Clock|InstantSource)\\.|\\w+\\.now).*",
+            "java\\.lang\\.Thread\\.(<init>|of\\w+|startVirtualThread|sleep|join\\(.+\\)).*",
+            "java\\.lang\\.(Object\\.wait|Runtime\\.(maxMemory|availableProcessors)|management\\.|(Strict)?Math\\.random).*",
+            "java\\.util\\.concurrent\\.Executors\\.(?!newThreadPerTaskExecutor).*",
+            "java\\.util\\.concurrent\\.(\\w*ThreadPoolExecutor|ForkJoin\\w*|ThreadLocalRandom|locks\\.LockSupport)\\..*",
+            "java\\.util\\.concurrent\\.(ExecutorService\\.close|TimeUnit\\.(sleep|timed)).*",
+            "java\\.util\\.concurrent\\.(?!TimeUnit\\.)[\\w.$]+\\(.*TimeUnit.*",
+            "java\\.util\\.concurrent\\.\\w+\\.\\w+Async\\((?!.*Executor).*",
+            "java\\.util\\.(Timer\\.|\\w*Random\\.<init>\\(\\)|UUID\\.randomUUID|Collections\\.shuffle\\([^,]*$).*",
+            "java\\.util\\..*\\.parallel\\w*\\(.*",
+            "java\\.security\\.SecureRandom\\..*",
+            "java\\.nio\\.(file\\.Files|channels\\.FileChannel)\\..*",
+            "io\\.netty\\.util\\.concurrent\\.Ticker\\..*",
+            "com\\.google\\.common\\.base\\.(Stopwatch\\.create\\w+\\(\\)|Ticker\\.system|Suppliers\\.memoizeWith).*",
+            "com\\.google\\.common\\.util\\.concurrent\\.(RateLimiter\\.|Uninterruptibles\\..*(Duration|TimeUnit)).*"));
+
+    /** What runs in the cluster simulator. */
+    private static final String[] SIMULATED = {packages("cluster"), packages("server.ports"), packages("replication")};
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -111,6 +137,41 @@ class ArchitectureTest {
                         access -> isOneOf(OUTSIDE_WORLD, access)))
                 .because("a seed must replay a simulation exactly")
                 .check(PRODUCT);
+    }
+
+    @Test
+    void theClusterGetsTimeThreadsAndChanceFromItsEnvironment() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(SIMULATED)
+                // The real disk and machine memory, the kernel's counters, and scratch files that nothing outlives.
+                .and()
+                .haveNameNotMatching(".*\\.(LocalDisk|SharedMemory|Processor|SpillFiles)(\\$.*)?")
+                .should()
+                .accessTargetWhere(describe(
+                        "it goes past Time, Threads, Chance, Environment or Disk",
+                        access -> PAST_THE_ENVIRONMENT
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .because("a seed must replay a simulated cluster exactly; see dev.tidelock.net.environment")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theClustersCachesExpireByItsOwnClock() {
+        assertThat(PRODUCT.stream()
+                        .filter(resideInAnyPackage(SIMULATED))
+                        .flatMap(type -> type.getCodeUnits().stream())
+                        .filter(code -> calls(code, "expireAfter") > calls(code, "ticker"))
+                        .map(JavaCodeUnit::getFullName))
+                .as("code that builds an expiring cache without ticker(Time.TICKER)")
+                .isEmpty();
+    }
+
+    private static long calls(JavaCodeUnit code, String namePrefix) {
+        return code.getMethodCallsFromSelf().stream()
+                .filter(call -> call.getName().startsWith(namePrefix))
+                .count();
     }
 
     @Test

@@ -22,7 +22,12 @@ public interface Member extends Venue, AutoCloseable {
      * @throws IOException if the address or the data folder is in use, or the folder belongs to another server or needs a later release
      */
     static Member start(MemberConfig config, ServerLoop loop) throws IOException {
-        return RunningMember.start(config, loop, Disk.LOCAL, Release.newestLevel());
+        return start(config, Hardware.real(loop, Disk.LOCAL), Release.newestLevel());
+    }
+
+    /** The same on any hardware, as a release that reads the levels of formats up to {@code newestLevel}. */
+    static Member start(MemberConfig config, Hardware hardware, int newestLevel) throws IOException {
+        return RunningMember.start(config, hardware, newestLevel);
     }
 
     /** Answers other servers' requests under {@code name}, and returns the means to ask them the same. */

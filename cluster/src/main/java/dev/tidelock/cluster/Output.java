@@ -1,5 +1,6 @@
 package dev.tidelock.cluster;
 
+import dev.tidelock.net.environment.Time;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -17,7 +18,7 @@ public final class Output {
 
     private final LongSupplier recordBytes;
     private final LongAdder clientBytes = new LongAdder();
-    private volatile long sampledAtNanos = System.nanoTime();
+    private volatile long sampledAtNanos = Time.nanos();
     private volatile long bytesPerSecond;
     private long sampledBytes;
 
@@ -42,13 +43,13 @@ public final class Output {
 
     /** Sampling as it goes spares an idle server a timer. */
     private void sampleIfDue() {
-        if (System.nanoTime() - sampledAtNanos >= SAMPLE_NANOS) {
+        if (Time.nanos() - sampledAtNanos >= SAMPLE_NANOS) {
             sample();
         }
     }
 
     private synchronized void sample() {
-        long elapsedNanos = System.nanoTime() - sampledAtNanos;
+        long elapsedNanos = Time.nanos() - sampledAtNanos;
         if (elapsedNanos >= SAMPLE_NANOS) {
             long bytes = clientBytes.sum() + FOLLOWERS * recordBytes.getAsLong();
             bytesPerSecond = (long) ((bytes - sampledBytes) * 1e9 / elapsedNanos);

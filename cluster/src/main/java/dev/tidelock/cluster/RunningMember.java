@@ -41,11 +41,9 @@ import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.engine.Door;
 import dev.tidelock.net.Levels;
-import dev.tidelock.net.ServerLoop;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
 import dev.tidelock.replication.Replication;
-import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -78,39 +76,37 @@ final class RunningMember implements Member {
     private volatile Supplier<Optional<String>> faults = Optional::empty;
     private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
 
-    static RunningMember start(MemberConfig config, ServerLoop loop, Disk disk, int newestLevel) throws IOException {
+    static RunningMember start(MemberConfig config, Hardware hardware, int newestLevel) throws IOException {
         Closer pieces = Closer.create();
         try {
-            return new RunningMember(config, loop, disk, newestLevel, pieces);
+            return new RunningMember(config, hardware, newestLevel, pieces);
         } catch (IOException | RuntimeException e) {
             pieces.close();
             throw e;
         }
     }
 
-    private RunningMember(MemberConfig config, ServerLoop loop, Disk disk, int newestLevel, Closer pieces)
-            throws IOException {
+    private RunningMember(MemberConfig config, Hardware hardware, int newestLevel, Closer pieces) throws IOException {
         this.pieces = pieces;
         self = config.self();
-        DataFolder folder = new DataFolder(disk, config.dataDirectory(), self.id());
+        DataFolder folder = new DataFolder(hardware.disk(), config.dataDirectory(), self.id());
         pieces.register(folder::close);
         Levels levels = LevelGuard.atStart(folder, newestLevel);
         Catalog stored = folder.load();
         CatalogView view = new CatalogView(Catalog.EMPTY);
-        transport = Transport.start(
-                loop,
-                new TransportOptions(
-                        Quarantine.firstClusterId(self, folder, stored),
-                        self.id(),
-                        config.listen(),
-                        self.peer(),
-                        config.tls(),
-                        config.proxy(),
-                        levels));
+        transport = hardware.connect(new TransportOptions(
+                Quarantine.firstClusterId(self, folder, stored),
+                self.id(),
+                config.listen(),
+                self.peer(),
+                config.tls(),
+                config.proxy(),
+                levels));
         pieces.register(transport::close);
         Replication replication = Replication.start(
                 transport,
                 folder.disk(),
+                hardware.memory(folder.groups()),
                 folder.groups(),
                 config.timing().replication(),
                 new NearestWitnesses(self, view::get));
@@ -139,14 +135,14 @@ final class RunningMember implements Member {
                 new Recoveries(calls, leaderCalls),
                 this::isCleared,
                 () -> door);
-        pieces.register(MemoryPlan.OF_PROCESS.watchShards(copies::heapBytes, copies::shareHeap)::run);
+        pieces.register(MemoryPlan.ofServer().watchShards(copies::heapBytes, copies::shareHeap)::run);
         pieces.register(copies.transfers()::close);
         output = new Output(copies::recordBytes);
         gauges = new Gauges(copies, tally);
         warmUps = new WarmUps(copies, calls, tally);
         ClientLocator clientLocator = new ClientLocator();
         SlowWatch slowWatch = new SlowWatch(transport, folder.disk(), clientLocator.contact());
-        pieces.register(loop.wakingClock().onTick(slowWatch::tick)::run);
+        pieces.register(hardware.onTick(slowWatch::tick)::run);
         reconciler = new Reconciler(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         startCheck = new StartCheck(calls, view, follower, copies);

@@ -89,8 +89,9 @@ final class TestCluster implements AutoCloseable {
                         id,
                         RunningMember.start(
                                 config(id, folder(id)),
-                                loops.computeIfAbsent(id, _ -> ServerLoop.start()),
-                                disks.getOrDefault(id, Disk.LOCAL),
+                                Hardware.real(
+                                        loops.computeIfAbsent(id, _ -> ServerLoop.start()),
+                                        disks.getOrDefault(id, Disk.LOCAL)),
                                 newestLevels.getOrDefault(id, Release.newestLevel())));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

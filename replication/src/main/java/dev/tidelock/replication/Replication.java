@@ -17,11 +17,18 @@ public interface Replication extends AutoCloseable {
     static Replication start(
             Transport transport, Disk disk, Path directory, ReplicationOptions options, Witnesses witnesses)
             throws IOException {
-        return new Replicas(
-                ReplicaEnvironment.real(transport, disk, witnesses),
-                directory,
-                options,
-                MachineMemory.local(directory));
+        return start(transport, disk, MachineMemory.local(directory), directory, options, witnesses);
+    }
+
+    static Replication start(
+            Transport transport,
+            Disk disk,
+            MachineMemory memory,
+            Path directory,
+            ReplicationOptions options,
+            Witnesses witnesses)
+            throws IOException {
+        return new Replicas(ReplicaEnvironment.real(transport, disk, witnesses), directory, options, memory);
     }
 
     /**

@@ -44,11 +44,11 @@ import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -157,7 +157,7 @@ public final class AdminDispatcher implements ClusterAdmin {
                 .catalog()
                 .requireDeployed(request.connector())
                 .layout();
-        try (WorkPool.Lease memory = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.QUESTION, 0)) {
+        try (WorkPool.Lease memory = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.QUESTION, 0)) {
             return inspector.letters(layout).list(request, memory);
         }
     }
@@ -255,10 +255,12 @@ public final class AdminDispatcher implements ClusterAdmin {
                         .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
                         .toList()
                 : List.of(catalog.requireDeployed(request.connector()));
-        return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.STATUS,
-                Footprint.toSurvey(catalog),
-                () -> status(look, deployments, request.connector() != null));
+        return MemoryPlan.ofServer()
+                .work
+                .run(
+                        WorkPool.Task.STATUS,
+                        Footprint.toSurvey(catalog),
+                        () -> status(look, deployments, request.connector() != null));
     }
 
     private Status.Reply status(Look look, List<Deployment> deployments, boolean inDetail) {
@@ -322,20 +324,24 @@ public final class AdminDispatcher implements ClusterAdmin {
     public Inspect.Reply inspect(Inspect request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.QUESTION,
-                Footprint.toDescribe(deployment.layout()),
-                () -> inspector.inspect(deployment, request, look.unconfirmed()));
+        return MemoryPlan.ofServer()
+                .work
+                .run(
+                        WorkPool.Task.QUESTION,
+                        Footprint.toDescribe(deployment.layout()),
+                        () -> inspector.inspect(deployment, request, look.unconfirmed()));
     }
 
     @Override
     public Describe.Reply describe(Describe request) {
         Look look = lookFor(request.connector());
         Deployment deployment = look.catalog().requireDeployed(request.connector());
-        return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.QUESTION,
-                Footprint.toDescribe(deployment.layout()),
-                () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
+        return MemoryPlan.ofServer()
+                .work
+                .run(
+                        WorkPool.Task.QUESTION,
+                        Footprint.toDescribe(deployment.layout()),
+                        () -> inspector.describe(look.catalog(), deployment, look.unconfirmed()));
     }
 
     @Override
@@ -367,7 +373,7 @@ public final class AdminDispatcher implements ClusterAdmin {
         if (call != null) {
             return change.apply(call);
         }
-        var made = new AdminCall(UUID.randomUUID().toString(), "");
+        var made = new AdminCall(Chance.uuid(), "");
         while (true) {
             try {
                 return change.apply(made);
@@ -393,8 +399,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     /** A question is answered in an outage too, so it waits for the confirmation only briefly. */
     private Look look() {
         requireCluster();
-        CompletableFuture<Boolean> confirmed =
-                follower.confirm().completeOnTimeout(false, CONFIRM_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Boolean> confirmed = Time.completeOnTimeout(follower.confirm(), false, CONFIRM_PATIENCE);
         fresh();
         boolean unconfirmed = !Waiting.result(confirmed);
         return new Look(view.get(), unconfirmed);

@@ -12,10 +12,11 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.backup.Captures;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.net.Levels;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,15 +77,15 @@ final class BackupCut {
     }
 
     private Backup.Reply attempt(List<Captures.Leader> found) {
-        String id = UUID.randomUUID().toString();
+        String id = Chance.uuid();
         Duration limit = limit();
         holds++;
         Function<Captures.Leader, Captures.Order> order =
                 leader -> new Captures.Order(id, leader.shard(), limit.toMillis());
         try {
-            long beganNanos = System.nanoTime();
+            long beganNanos = Time.nanos();
             calls.all(found, leader -> calls.call(leader.server(), Captures.HOLD, order.apply(leader), limit));
-            long heldNanos = System.nanoTime() - beganNanos;
+            long heldNanos = Time.nanos() - beganNanos;
             Backup.Reply reply = reply(
                     id,
                     calls.all(

@@ -1,36 +1,24 @@
 package dev.tidelock.cluster.admin;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tidelock.automaton.deadlock.Deadlocks;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.model.Connector;
+import dev.tidelock.net.environment.Threads;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Refuses connectors with a proven deadlock. Copies of one connector share one analysis. */
 final class DeadlockCheck {
     private static final int STEPS_SHOWN = 10;
 
     // One at a time, since each may take 100 MB, and not on a virtual thread, whose carrier the heartbeats need.
-    private final Executor thread = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new ThreadFactoryBuilder()
-                    .setNameFormat("deadlocks")
-                    .setDaemon(true)
-                    .build());
+    private final Executor thread = Threads.pool("deadlocks", 1);
     private final Map<String, CompletableFuture<Deadlocks.Report>> reports = CacheBuilder.newBuilder()
             .maximumSize(64)
             .<String, CompletableFuture<Deadlocks.Report>>build()

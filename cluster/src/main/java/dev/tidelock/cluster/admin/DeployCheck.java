@@ -36,11 +36,16 @@ final class DeployCheck {
             throw bad(String.valueOf(e.getMessage()));
         }
         Footprint.requireRoomToPlan(
-                request.name(), request.connector(), expressionBytes, MemoryPlan.OF_PROCESS.heapBytes());
-        return MemoryPlan.OF_PROCESS.work.run(
-                WorkPool.Task.CHECK_DEPLOY,
-                Footprint.toPlan(request.connector()) + expressionBytes,
-                () -> checkMeaning(request));
+                request.name(),
+                request.connector(),
+                expressionBytes,
+                MemoryPlan.ofServer().heapBytes());
+        return MemoryPlan.ofServer()
+                .work
+                .run(
+                        WorkPool.Task.CHECK_DEPLOY,
+                        Footprint.toPlan(request.connector()) + expressionBytes,
+                        () -> checkMeaning(request));
     }
 
     private Controller.Checked checkMeaning(Deploy request) {

@@ -26,6 +26,7 @@ import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +62,7 @@ final class Inspector {
     private final Cache<Long, Definition> definitions = CacheBuilder.newBuilder()
             .maximumSize(4)
             .softValues()
+            .ticker(Time.TICKER)
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
 

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.query.Taps;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
+import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,7 +31,7 @@ final class Tracer {
     private static final Duration POLL_EVERY = Duration.ofMillis(50);
     private static final Duration POLL_PATIENCE = Duration.ofSeconds(1);
 
-    private final String reader = UUID.randomUUID().toString();
+    private final String reader = Chance.uuid();
     private final String connector;
     private final CatalogView view;
     private final Calls calls;

@@ -1,11 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.common.base.Throwables;
-import com.google.common.collect.Streams;
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.net.Levels;
@@ -13,11 +8,9 @@ import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.Seal;
 import dev.tidelock.replication.storage.WatchedDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
@@ -36,7 +29,7 @@ public final class DataFolder implements AutoCloseable {
     private final WatchedDisk disk;
     private final Path directory;
     private final String server;
-    private final FileChannel lock;
+    private final Closeable lock;
 
     /** By this run. A file that an earlier one left may not have been synced. */
     private int savedLevel = Levels.FIRST;
@@ -52,19 +45,8 @@ public final class DataFolder implements AutoCloseable {
         }
         this.directory = directory;
         this.server = server;
-        lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
-        if (!tryLock()) {
-            lock.close();
-            throw new IOException("another server is using the data folder " + directory);
-        }
-    }
-
-    private boolean tryLock() throws IOException {
-        try {
-            return lock.tryLock() != null;
-        } catch (OverlappingFileLockException e) {
-            return false;
-        }
+        lock = disk.lock(directory.resolve("lock"))
+                .orElseThrow(() -> new IOException("another server is using the data folder " + directory));
     }
 
     /** For all that is read or written in the folder, so that a call that hangs is noticed. */
@@ -86,9 +68,7 @@ public final class DataFolder implements AutoCloseable {
 
     /** The size of the copies' files. */
     public long usedBytes() {
-        return Streams.stream(MoreFiles.fileTraverser().breadthFirst(groups()))
-                .mapToLong(path -> path.toFile().length())
-                .sum();
+        return disk.usedBytes(groups());
     }
 
     /** The level of formats that a release must read in order to run on this folder. */
@@ -119,7 +99,7 @@ public final class DataFolder implements AutoCloseable {
         disk.syncDirectory(directory);
         Stored stored;
         try {
-            stored = Codec.unpack(ByteString.copyFrom(Files.readAllBytes(file)), Stored.class);
+            stored = Codec.unpack(ByteString.copyFrom(disk.readAll(file)), Stored.class);
         } catch (UncheckedIOException e) {
             if (Throwables.getRootCause(e) instanceof UnknownFormatException format) {
                 throw new IOException(file + ": " + format.getMessage(), e);

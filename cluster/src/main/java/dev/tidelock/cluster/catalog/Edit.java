@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.net.environment.Chance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The rows that one record of the catalog's log writes. */
 public final class Edit {
@@ -45,7 +45,7 @@ public final class Edit {
     /** Makes this edit a {@linkplain History mark}, with a version above that one too. It must come before any row. */
     public void markBeyond(long other) {
         checkState(isEmpty(), "rows have been stamped already");
-        version = Math.max(base.version(), other) + ThreadLocalRandom.current().nextLong(LEAST_MARK, GREATEST_MARK);
+        version = Math.max(base.version(), other) + Chance.random().nextLong(LEAST_MARK, GREATEST_MARK);
         set(History.MARK_AFTER + base.version(), Long.toString(version));
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.control;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
@@ -50,11 +51,12 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.steward.Regrouping;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.net.Bugs;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -184,7 +186,7 @@ public final class Controller implements Copy.CatalogDuty {
         });
         serve(Changes.carrying(DEPLOY), (term, copy) -> {
             int size = copy.request().size();
-            try (var lease = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.PLACE_DEPLOY, size)) {
+            try (var lease = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.PLACE_DEPLOY, size)) {
                 lease.resize((long) DECODED_PER_BYTE * size);
                 return told(() -> deploy(term, copy, lease));
             }
@@ -380,14 +382,15 @@ public final class Controller implements Copy.CatalogDuty {
 
     @Override
     public Runnable begin(CatalogMachine machine, Supplier<Group> group, long number, boolean restarted) {
-        ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofVirtual()
-                .uncaughtExceptionHandler((_, thrown) -> {
+        ExecutorService threads = Executors.newThreadPerTaskExecutor(new ThreadFactoryBuilder()
+                .setThreadFactory(Threads.virtual("controller"))
+                .setUncaughtExceptionHandler((_, thrown) -> {
                     // A ClusterException says that the lead was lost, and the next leader does the work.
                     if (!Waiting.isStop(thrown) && !(thrown instanceof ClusterException)) {
                         Bugs.report("The catalog's leader failed in its work", thrown);
                     }
                 })
-                .factory());
+                .build());
         CatalogWriter writer = new CatalogWriter(machine, group, number);
         Roster roster = new Roster(config, writer, view, absences.sinceNanos());
         Geography geography = new Geography(calls, writer::committed, roster);
@@ -458,7 +461,7 @@ public final class Controller implements Copy.CatalogDuty {
         writer.updateEvenIfStopped(edit -> {
             if (edit.base().version() == 0) {
                 LOG.info("Founding a cluster with {}", founders);
-                edit.nameCluster(UUID.randomUUID().toString());
+                edit.nameCluster(Chance.uuid());
                 edit.raiseLevel(newestLevel);
                 edit.put(Shard.of(Shard.CATALOG, "", false, null, founders));
             }

@@ -11,6 +11,8 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.host.Tally;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,7 +111,7 @@ public final class Meter {
         CompletableFuture<?>[] asked = shards.stream().map(this::count).toArray(CompletableFuture<?>[]::new);
         Waiting.done(CompletableFuture.allOf(asked), ENGINE_PATIENCE);
         Processor.Totals totals = processor.read(tally.turnNanos());
-        return usage.add(System.nanoTime(), totals);
+        return usage.add(Time.nanos(), totals);
     }
 
     private CompletableFuture<Void> count(int shard) {
@@ -124,9 +126,8 @@ public final class Meter {
         term.submit(
                 0,
                 engine -> reports.complete(
-                        new Recent.At<>(System.nanoTime(), engine.admin().sample())));
-        return reports.thenAcceptAsync(
-                at -> lead.counts().add(at.nanos(), counts(at.totals())), Thread::startVirtualThread);
+                        new Recent.At<>(Time.nanos(), engine.admin().sample())));
+        return reports.thenAcceptAsync(at -> lead.counts().add(at.nanos(), counts(at.totals())), Threads.VIRTUAL);
     }
 
     private Counts counts(List<PartReport> reports) {
@@ -146,7 +147,7 @@ public final class Meter {
             Recent<Counts> recent,
             Duration span,
             Map<ClientLocator.Seat, String> sites) {
-        Recent.At<Counts> now = recent.latest(System.nanoTime());
+        Recent.At<Counts> now = recent.latest(Time.nanos());
         if (now == null) {
             return;
         }

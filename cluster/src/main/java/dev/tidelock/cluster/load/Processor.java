@@ -2,12 +2,12 @@ package dev.tidelock.cluster.load;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.sun.management.OperatingSystemMXBean;
 import dev.tidelock.cluster.rpc.Deadline;
-import dev.tidelock.net.StallLog;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,18 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /** Reads how much processor time this process gets, and how much it is denied. */
 final class Processor {
-    /** The launcher sets it, because it tells each server of a shared machine that it has only its share. */
-    private static final int MACHINE_CORES =
-            Integer.getInteger("tidelock.machine.cores", Runtime.getRuntime().availableProcessors());
-
-    private static final Path THREADS = Path.of("/proc/self/task");
-    private static final Path MACHINE = Path.of("/proc/stat");
     /** As Linux shortens "C2 CompilerThread0". */
     private static final String COMPILER_NAME = "CompilerThre";
 
@@ -58,7 +52,7 @@ final class Processor {
             double nanos = seconds * 1e9;
             double steal = stealTicks - before.stealTicks;
             return new Usage(
-                    MACHINE_CORES,
+                    Environment.current().machineCores(),
                     (cpuNanos - before.cpuNanos) / nanos,
                     (compilingNanos - before.compilingNanos) / nanos,
                     (engineNanos - before.engineNanos) / nanos,
@@ -80,10 +74,11 @@ final class Processor {
     private boolean watching;
 
     synchronized Totals read(long engineNanos) {
-        addThreads();
-        List<String> ticks = words(MACHINE);
+        Optional<Path> proc = Environment.current().procFolder();
+        proc.ifPresent(folder -> addThreads(folder.resolve("self/task")));
+        List<String> ticks = proc.map(folder -> words(folder.resolve("stat"))).orElse(List.of());
         return new Totals(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
+                Environment.current().processNanos(),
                 compilingNanos,
                 engineNanos,
                 waitingNanos,
@@ -97,19 +92,19 @@ final class Processor {
         watchUntil = Deadline.after(WATCH_FOR);
         if (!watching) {
             watching = true;
-            Thread.ofPlatform().name("stall-watch").daemon().start(this::watch);
+            Threads.startPlatform("stall-watch", this::watch);
         }
     }
 
     private void watch() {
         while (stillWatching()) {
-            long dueNanos = System.nanoTime() + NAP_NANOS;
-            long collectedMillis = StallLog.collectingMillis();
-            LockSupport.parkNanos(NAP_NANOS);
+            long dueNanos = Time.nanos() + NAP_NANOS;
+            long collectedMillis = Environment.current().collectingMillis();
+            Time.sleepUninterruptibly(Duration.ofNanos(NAP_NANOS));
             // Collections would follow the work to any other machine.
-            long lateNanos = System.nanoTime()
+            long lateNanos = Time.nanos()
                     - dueNanos
-                    - TimeUnit.MILLISECONDS.toNanos(StallLog.collectingMillis() - collectedMillis);
+                    - TimeUnit.MILLISECONDS.toNanos(Environment.current().collectingMillis() - collectedMillis);
             if (lateNanos > STALL_NANOS) {
                 // On average, the stall began halfway through the nap.
                 stallNanos.addAndGet(lateNanos + NAP_NANOS / 2);
@@ -123,9 +118,9 @@ final class Processor {
     }
 
     /** Linux counts for each thread, and forgets those that end. */
-    private void addThreads() {
+    private void addThreads(Path folder) {
         Map<Path, Times> latest = new HashMap<>();
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(folder)) {
             threads.forEach(thread -> latest.put(thread, add(thread)));
         } catch (IOException notLinux) {
             return;

@@ -1,10 +1,13 @@
 package dev.tidelock.cluster.memory;
 
-import com.google.common.base.Suppliers;
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.Expiring;
+import dev.tidelock.net.environment.PerServer;
+import dev.tidelock.net.environment.Threads;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,8 +29,8 @@ import java.util.stream.Stream;
  * Any thread may call.
  */
 public final class MemoryPlan {
-    public static final MemoryPlan OF_PROCESS =
-            new MemoryPlan(Runtime.getRuntime().maxMemory());
+    private static final PerServer<MemoryPlan> OF_SERVER =
+            new PerServer<>(() -> new MemoryPlan(Environment.current().heapBytes()));
 
     private static final long HEAD_BYTES = 4 << 20;
 
@@ -93,8 +96,8 @@ public final class MemoryPlan {
 
     private final long heapBytes;
     private final Set<Shards> watched = ConcurrentHashMap.newKeySet();
-    private final Supplier<Future<?>> weighing = Suppliers.memoizeWithExpiration(
-            () -> CompletableFuture.runAsync(this::weighQueues, Thread::startVirtualThread),
+    private final Supplier<Future<?>> weighing = new Expiring<>(
+            () -> CompletableFuture.runAsync(this::weighQueues, Threads.VIRTUAL),
             Duration.ofMillis(WEIGH_EVERY_MILLIS));
 
     private volatile long queueBytes;
@@ -103,6 +106,11 @@ public final class MemoryPlan {
 
     public MemoryPlan(long heapBytes) {
         this.heapBytes = heapBytes;
+    }
+
+    /** That of the server which this thread belongs to. */
+    public static MemoryPlan ofServer() {
+        return OF_SERVER.get();
     }
 
     public long heapBytes() {

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.memory;
 
 import dev.tidelock.engine.Pool;
+import dev.tidelock.net.environment.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class SharedPool {
     private volatile long usedBytes;
 
     public SharedPool(LongSupplier limit) {
-        this(limit, System::nanoTime);
+        this(limit, Time::nanos);
     }
 
     public SharedPool(LongSupplier limit, LongSupplier clock) {

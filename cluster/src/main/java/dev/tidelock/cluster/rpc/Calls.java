@@ -1,10 +1,13 @@
 package dev.tidelock.cluster.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Threads;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 
@@ -20,7 +24,7 @@ import java.util.function.Function;
 public final class Calls implements AutoCloseable {
 
     private final Exchanges exchanges;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(Threads.virtual("call"));
 
     public Calls(Transport transport) {
         this(transport, Channels.CALLS);
@@ -81,9 +85,21 @@ public final class Calls implements AutoCloseable {
 
     private <K, R> Map<K, Future<R>> finish(Collection<K> keys, Function<K, R> work) {
         Map<K, Future<R>> results = new LinkedHashMap<>();
-        // Closing waits for the tasks, and passes an interrupt on to them.
-        try (ExecutorService scope = Executors.newVirtualThreadPerTaskExecutor()) {
-            keys.forEach(key -> results.put(key, scope.submit(() -> work.apply(key))));
+        List<Thread> workers = new ArrayList<>();
+        for (K key : keys) {
+            var task = new FutureTask<>(() -> work.apply(key));
+            results.put(key, task);
+            workers.add(Threads.virtual("call").newThread(task));
+        }
+        workers.forEach(Thread::start);
+        try {
+            for (Thread worker : workers) {
+                worker.join();
+            }
+        } catch (InterruptedException e) {
+            workers.forEach(Thread::interrupt);
+            workers.forEach(Uninterruptibles::joinUninterruptibly);
+            Thread.currentThread().interrupt();
         }
         return results;
     }

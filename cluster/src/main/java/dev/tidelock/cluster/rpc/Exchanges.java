@@ -7,9 +7,9 @@ import dev.tidelock.cluster.Service;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Chance;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class Exchanges {
     private boolean closed;
 
     /** Starts anywhere, so that nothing meant for an earlier run of this server matches. */
-    private long lastId = new SecureRandom().nextLong();
+    private long lastId = Chance.secure().nextLong();
 
     Exchanges(Transport transport, int channel) {
         this.channel = channel;

@@ -2,14 +2,14 @@ package dev.tidelock.cluster.rpc;
 
 import com.google.common.base.Throwables;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
@@ -32,12 +32,12 @@ public final class Waiting {
 
     /** A random wait, for what many servers would otherwise do at the same moment. */
     public static Duration anyUpTo(Duration longest) {
-        return Duration.ofNanos(ThreadLocalRandom.current().nextLong(1 + longest.toNanos()));
+        return Duration.ofNanos(Chance.random().nextLong(1 + longest.toNanos()));
     }
 
     public static void sleep(Duration duration) {
         try {
-            Thread.sleep(duration);
+            Time.sleep(duration);
         } catch (InterruptedException e) {
             throw interrupted();
         }
@@ -65,14 +65,9 @@ public final class Waiting {
     /** Whether the future ended, either way, in time. */
     public static boolean done(Future<?> future, Duration patience) {
         try {
-            future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
-            return true;
+            return Time.await(future, patience);
         } catch (InterruptedException e) {
             throw interrupted();
-        } catch (ExecutionException | CancellationException e) {
-            return true;
-        } catch (TimeoutException e) {
-            return false;
         }
     }
 

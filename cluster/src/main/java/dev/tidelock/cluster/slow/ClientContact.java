@@ -1,6 +1,7 @@
 package dev.tidelock.cluster.slow;
 
 import com.google.common.cache.CacheBuilder;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +27,15 @@ public final class ClientContact {
 
     private final Map<String, Complaints> complaints = CacheBuilder.newBuilder()
             .maximumSize(MAX_ADDRESSES)
+            .ticker(Time.TICKER)
             .expireAfterWrite(LONGEST_GAP)
             .<String, Complaints>build()
             .asMap();
     private final AtomicInteger directStreams = new AtomicInteger();
 
-    private volatile long directUntilNanos = System.nanoTime();
+    private volatile long directUntilNanos = Time.nanos();
     private volatile boolean visited;
-    private long visitedNanos = System.nanoTime();
+    private long visitedNanos = Time.nanos();
 
     /** Bytes have arrived from any client. */
     public void noteVisit() {
@@ -46,7 +48,7 @@ public final class ClientContact {
     public Runnable addDirectStream() {
         directStreams.incrementAndGet();
         return () -> {
-            directUntilNanos = System.nanoTime() + Samples.RECENT.toNanos();
+            directUntilNanos = Time.nanos() + Samples.RECENT.toNanos();
             directStreams.decrementAndGet();
         };
     }
@@ -54,7 +56,7 @@ public final class ClientContact {
     /** A direct client has had no answer at that HOST:PORT, or sends a request there by a relay. */
     public void noteMissed(String address) {
         if (!address.isEmpty() && address.length() <= MAX_ADDRESS_LENGTH) {
-            long now = System.nanoTime();
+            long now = Time.nanos();
             complaints.merge(address, new Complaints(now, now), (run, _) -> new Complaints(run.firstNanos(), now));
         }
     }
@@ -63,18 +65,18 @@ public final class ClientContact {
     synchronized long unvisitedMillis() {
         if (visited) {
             visited = false;
-            visitedNanos = System.nanoTime();
+            visitedNanos = Time.nanos();
         }
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - visitedNanos);
+        return TimeUnit.NANOSECONDS.toMillis(Time.nanos() - visitedNanos);
     }
 
     /** See {@link Report#missedMillis}. */
     long missedMillis(String address) {
-        if (directStreams.get() == 0 && System.nanoTime() - directUntilNanos >= 0) {
+        if (directStreams.get() == 0 && Time.nanos() - directUntilNanos >= 0) {
             return Samples.NONE;
         }
         Complaints run = complaints.get(address);
-        return run == null || System.nanoTime() - run.lastNanos() > FRESH.toNanos()
+        return run == null || Time.nanos() - run.lastNanos() > FRESH.toNanos()
                 ? 0
                 : TimeUnit.NANOSECONDS.toMillis(run.lastNanos() - run.firstNanos());
     }

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Time;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +42,7 @@ final class Probes {
         private final Samples delays = new Samples(Samples.PRESENT);
 
         private final Samples recentDelays = new Samples(Samples.RECENT);
-        private volatile long echoedNanos = System.nanoTime();
+        private volatile long echoedNanos = Time.nanos();
         private final AtomicReference<ByteString> unsent = new AtomicReference<>(ByteString.EMPTY);
         private volatile @Nullable ByteString received;
 
@@ -57,7 +58,7 @@ final class Probes {
         /** A congested link may give no echo for seconds. */
         long delayMillis() {
             long millis = delays.quantileMillis(DELAY_QUANTILE);
-            return millis == Samples.NONE ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - echoedNanos) : millis;
+            return millis == Samples.NONE ? TimeUnit.NANOSECONDS.toMillis(Time.nanos() - echoedNanos) : millis;
         }
 
         /** What another peer's delay is compared with: the worse of this one's present and its recent bad moments. */
@@ -81,7 +82,7 @@ final class Probes {
         private void disconnected() {
             received = null;
             delays.clear();
-            echoedNanos = System.nanoTime();
+            echoedNanos = Time.nanos();
         }
 
         private void echoed(long nanos) {
@@ -94,7 +95,7 @@ final class Probes {
             nextQuickestNanos = Math.min(nextQuickestNanos, nanos);
             delays.add(nanos - quickestNanos);
             recentDelays.add(nanos - quickestNanos);
-            echoedNanos = System.nanoTime();
+            echoedNanos = Time.nanos();
         }
     }
 
@@ -120,7 +121,7 @@ final class Probes {
     }
 
     void sendAll() {
-        peers.forEach((id, peer) -> send(id, PROBE, System.nanoTime(), peer.unsent.getAndSet(ByteString.EMPTY)));
+        peers.forEach((id, peer) -> send(id, PROBE, Time.nanos(), peer.unsent.getAndSet(ByteString.EMPTY)));
     }
 
     private void receive(String from, byte[] message) {
@@ -131,7 +132,7 @@ final class Probes {
         if (kind == PROBE) {
             send(from, ECHO, sentNanos, ByteString.EMPTY);
         } else if (peer != null) {
-            peer.echoed(System.nanoTime() - sentNanos);
+            peer.echoed(Time.nanos() - sentNanos);
         }
         if (peer != null && fields.hasRemaining()) {
             peer.received = ByteString.copyFrom(fields);

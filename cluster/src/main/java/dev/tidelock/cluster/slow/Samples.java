@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.slow;
 
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,7 +52,7 @@ final class Samples {
 
     /** Returns the time. */
     private long expire() {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         while (!samples.isEmpty() && now - samples.getFirst().atNanos() > windowNanos) {
             samples.removeFirst();
         }

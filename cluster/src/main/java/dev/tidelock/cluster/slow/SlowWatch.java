@@ -1,14 +1,14 @@
 package dev.tidelock.cluster.slow;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.slow.Probes.Peer;
 import dev.tidelock.cluster.slow.Report.Standing;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.storage.WatchedDisk;
-import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ public final class SlowWatch {
     private boolean caughtUp;
     private long peersVersion;
     private long cpuNanos;
-    private long cpuReadNanos = System.nanoTime();
+    private long cpuReadNanos = Time.nanos();
     private double cores;
 
     public SlowWatch(Transport transport, WatchedDisk disk, ClientContact clients) {
@@ -133,7 +133,7 @@ public final class SlowWatch {
         List<Report> reports = peers.stream()
                 .flatMap(peer -> peer.report().map(report -> report.delayedAtLeast(peer.delayMillis())).stream())
                 .toList();
-        judge.review(own, reports, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        judge.review(own, reports, TimeUnit.NANOSECONDS.toMillis(Time.nanos()));
         publish(judge.verdict());
         peers.forEach(peer -> peer.tell(reportFor(peer, own)));
         Symptom why = verdict;
@@ -189,10 +189,9 @@ public final class SlowWatch {
     }
 
     private double cores() {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         if (now - cpuReadNanos >= TimeUnit.SECONDS.toNanos(1)) {
-            long used = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    .getProcessCpuTime();
+            long used = Environment.current().processNanos();
             cores = (double) (used - cpuNanos) / (now - cpuReadNanos);
             cpuNanos = used;
             cpuReadNanos = now;

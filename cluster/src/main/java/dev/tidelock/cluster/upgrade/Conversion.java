@@ -8,6 +8,8 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.carry.Inheritance.Found;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.shard.order.Orders;
+import dev.tidelock.net.environment.Mutex;
+import dev.tidelock.net.environment.PerServer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,7 @@ public final class Conversion {
             @Nullable UnrecordedLineage lineage) {}
 
     /** All connectors are converted at once, and the heap may have room for only one definition. */
-    private static final Object READING = new Object();
+    private static final PerServer<Mutex> READING = new PerServer<>(Mutex::new);
 
     private final Shards shards;
     private final Function<Layout, @Nullable Definition> definitions;
@@ -104,7 +106,7 @@ public final class Conversion {
     }
 
     private @Nullable Outline outline(Layout layout) {
-        synchronized (READING) {
+        return READING.get().get(() -> {
             Definition definition = definitions.apply(layout);
             return definition == null
                     ? null
@@ -112,7 +114,7 @@ public final class Conversion {
                             Layouts.ties(definition),
                             SavingPorts.addedTo(definition),
                             layout.lineage() == null ? new UnrecordedLineage(definition) : null);
-        }
+        });
     }
 
     /** Of the buffers that no put can reach, those that may hold an acknowledged item. */

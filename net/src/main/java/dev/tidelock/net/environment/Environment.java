@@ -15,7 +15,9 @@ import java.util.random.RandomGenerator;
  * short ways to it, and say what each method does.
  */
 public abstract class Environment {
+    @SuppressWarnings("ClassInitializationDeadlock") // Nothing else names RealEnvironment.
     private static final Environment REAL = new RealEnvironment();
+
     private static final ScopedValue<Environment> OF_THREAD = ScopedValue.newInstance();
 
     /** It spares a real server the look-up. A thread that must see it set has set it. */

@@ -62,6 +62,12 @@ public final class Time {
         return unlessDone(future, patience, () -> future.complete(value));
     }
 
+    /** The same for a future without a value. */
+    @CanIgnoreReturnValue
+    public static CompletableFuture<Void> completeOnTimeout(CompletableFuture<Void> future, Duration patience) {
+        return unlessDone(future, patience, () -> future.complete(null));
+    }
+
     /** As {@link CompletableFuture#orTimeout}. */
     @CanIgnoreReturnValue
     public static <T extends @Nullable Object> CompletableFuture<T> orTimeout(

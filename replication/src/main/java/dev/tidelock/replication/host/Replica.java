@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.GroupStatus.Role;
@@ -295,7 +296,7 @@ public final class Replica implements Group {
             forcing = forced;
             open();
         });
-        return forced.orTimeout(FORCE_SECONDS, TimeUnit.SECONDS)
+        return Time.orTimeout(forced, Duration.ofSeconds(FORCE_SECONDS))
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(
                         new IOException(id() + " is still waiting for " + status().waitingFor())));
     }

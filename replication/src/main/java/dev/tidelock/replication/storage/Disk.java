@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The file system, as far as the stores use it. They rely on this much:
@@ -77,6 +78,31 @@ public interface Disk {
     void syncDirectory(Path directory) throws IOException;
 
     long freeBytes(Path path) throws IOException;
+
+    /** Makes the file if there is none, and keeps all others from locking it until the result is closed. Empty if another has it. */
+    Optional<Closeable> lock(Path file) throws IOException;
+
+    default byte[] readAll(Path file) throws IOException {
+        try (File open = openToRead(file)) {
+            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(open.size()));
+            open.read(0, content);
+            return content.array();
+        }
+    }
+
+    /** The size of a file, or of all files below a directory. What is removed meanwhile, or is out of reach, counts as nothing. */
+    default long usedBytes(Path path) {
+        try {
+            if (kind(path) == Kind.DIRECTORY) {
+                return list(path).stream().mapToLong(this::usedBytes).sum();
+            }
+            try (File open = openToRead(path)) {
+                return open.size();
+            }
+        } catch (IOException e) {
+            return 0;
+        }
+    }
 
     /** Saves the directory's name even if it exists: whoever made it may not have got that far. */
     default void ensureDirectory(Path directory) throws IOException {

@@ -1,11 +1,14 @@
 package dev.tidelock.replication.storage;
 
+import dev.tidelock.net.environment.Time;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
@@ -31,7 +34,7 @@ public final class WatchedDisk implements Disk {
 
     /** For how long the oldest call that has not returned has waited. It never touches the disk. */
     public Duration longestWait() {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         return Duration.ofNanos(waitingSinceNanos.values().stream()
                 .mapToLong(since -> now - since)
                 .max()
@@ -51,7 +54,7 @@ public final class WatchedDisk implements Disk {
     }
 
     private <T> T ask(Query<T> query) throws IOException {
-        waitingSinceNanos.put(Thread.currentThread(), System.nanoTime());
+        waitingSinceNanos.put(Thread.currentThread(), Time.nanos());
         try {
             return query.run();
         } finally {
@@ -114,6 +117,17 @@ public final class WatchedDisk implements Disk {
         return ask(() -> disk.freeBytes(path));
     }
 
+    @Override
+    public Optional<Closeable> lock(Path file) throws IOException {
+        return ask(() -> disk.lock(file));
+    }
+
+    /** Not timed, since it is many calls. */
+    @Override
+    public long usedBytes(Path path) {
+        return disk.usedBytes(path);
+    }
+
     private final class WatchedFile implements File {
         private final File file;
 
@@ -143,9 +157,9 @@ public final class WatchedDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            long beganNanos = System.nanoTime();
+            long beganNanos = Time.nanos();
             watch(file::sync);
-            syncListener.accept(System.nanoTime() - beganNanos);
+            syncListener.accept(Time.nanos() - beganNanos);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidelock.replication.storage;
 
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -224,6 +226,12 @@ public final class FakeDisk implements Disk {
     public synchronized long freeBytes(Path path) throws IOException {
         call(Operation.LOOK, path, () -> {});
         return Long.MAX_VALUE;
+    }
+
+    /** One process at a time uses this disk. */
+    @Override
+    public Optional<Closeable> lock(Path file) {
+        return Optional.of(() -> {});
     }
 
     private static Set<Folder> folders(List<Link> change) {

@@ -140,8 +140,10 @@ public final class AdminApi implements AutoCloseable {
             if (method.type() == Deploy.class) {
                 long bytes = AdminJson.heapBytes(json);
                 Footprint.requireRoom(
-                        "the connector is too large: reading it would take", bytes, MemoryPlan.OF_PROCESS.heapBytes());
-                try (var lease = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.READ_DEPLOY, json.size())) {
+                        "the connector is too large: reading it would take",
+                        bytes,
+                        MemoryPlan.ofServer().heapBytes());
+                try (var lease = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.READ_DEPLOY, json.size())) {
                     lease.resize(bytes);
                     // The rest is garbage once it has been read.
                     return method.call(json, sent, accessGrant.grants(), cluster, () -> lease.resize(bytes / 3));

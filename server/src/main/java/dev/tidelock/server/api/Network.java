@@ -18,7 +18,7 @@ public final class Network implements AutoCloseable {
     private final ImmutableList<EventExecutor> each;
     private final Liveness liveness;
     private final Connections connections =
-            new Connections(MemoryPlan.OF_PROCESS.connections, Connections::mostFilesOfProcess);
+            new Connections(MemoryPlan.ofServer().connections, Connections::mostFilesOfProcess);
 
     public Network(ServerLoop loop) {
         this.loop = loop;

@@ -95,7 +95,7 @@ public final class GrpcServer implements Closeable {
             Metrics metrics,
             HealthCheck health)
             throws IOException {
-        MemoryPlan plan = MemoryPlan.OF_PROCESS;
+        MemoryPlan plan = MemoryPlan.ofServer();
         var buffers = new CallBuffers(plan, metrics);
         var roundTrips = new RoundTrips(clientLocator);
         Streams streams = (call, streamTransport, authorization, requireSeat) -> {

@@ -34,7 +34,7 @@ final class Arrival {
 
     /** {@code onShed} is run on {@code thread} if the request is turned down to make room for another. */
     Arrival(HttpRequest head, Routes routes, EventExecutor thread, Runnable onShed) {
-        room = MemoryPlan.OF_PROCESS.requests.new Claim(() -> thread.execute(() -> {
+        room = MemoryPlan.ofServer().requests.new Claim(() -> thread.execute(() -> {
             endpoint = turnDown(shortage());
             onShed.run();
         }));

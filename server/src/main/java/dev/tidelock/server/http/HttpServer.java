@@ -64,7 +64,7 @@ public final class HttpServer implements Closeable {
                         var outlet = new Outlet();
                         var requester = new Requester(
                                 channel.eventLoop(),
-                                new AnswerClaim(MemoryPlan.OF_PROCESS.answers, outlet, () -> true, () -> {
+                                new AnswerClaim(MemoryPlan.ofServer().answers, outlet, () -> true, () -> {
                                     var _ = channel.close();
                                 }));
                         channel.pipeline().addLast(outlet);

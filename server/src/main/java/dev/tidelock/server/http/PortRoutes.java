@@ -53,7 +53,7 @@ final class PortRoutes {
             "forget", new Method(Call::forget));
 
     private final Forwarder forwarder;
-    private final HeldRequests held = new HeldRequests(MemoryPlan.OF_PROCESS.requests);
+    private final HeldRequests held = new HeldRequests(MemoryPlan.ofServer().requests);
 
     private record Method(Function<Call, CompletableFuture<Reply>> body, List<String> fields) {
         Method(Function<Call, CompletableFuture<Reply>> body, String... fields) {

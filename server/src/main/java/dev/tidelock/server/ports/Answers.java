@@ -9,6 +9,7 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Problem;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
 import java.util.function.BooleanSupplier;
@@ -50,7 +51,7 @@ final class Answers implements Caller {
     private boolean urgent;
     private long lastTakeAsked;
     private long lastAnswered;
-    private long sentAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
+    private long sentAtNanos = Time.nanos() - Long.MAX_VALUE / 2;
     private boolean failed;
     // A saved `done` rides on the next response. It gets one of its own only if a ping waits for it.
     private long doneSaved;
@@ -142,7 +143,7 @@ final class Answers implements Caller {
         lastAnswered = seq;
         completions.add(seq, step, negotiated, value);
         if (timedSeq != 0 && seq >= timedSeq) {
-            outcomes.waitSeconds().observe((System.nanoTime() - timedSinceNanos) / 1e9);
+            outcomes.waitSeconds().observe((Time.nanos() - timedSinceNanos) / 1e9);
             timedSeq = 0;
         }
     }
@@ -237,7 +238,7 @@ final class Answers implements Caller {
         return !urgent
                 && responseBytes < Completions.GATHERED_BYTES
                 && lastTakeAsked - lastAnswered >= (long) SPARE_TAKES_PER_ANSWER * completions.count()
-                && System.nanoTime() - sentAtNanos
+                && Time.nanos() - sentAtNanos
                         < leadership.gatheringNanos() * (crowded.getAsBoolean() ? SLOWER_IN_A_CROWD : 1);
     }
 
@@ -259,7 +260,7 @@ final class Answers implements Caller {
         rest.clear();
         responseBytes = 0;
         urgent = false;
-        sentAtNanos = System.nanoTime();
+        sentAtNanos = Time.nanos();
         sink.accept(response);
     }
 

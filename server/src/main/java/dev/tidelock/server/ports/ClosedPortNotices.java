@@ -3,6 +3,7 @@ package dev.tidelock.server.ports;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 
 /**
@@ -16,6 +17,7 @@ final class ClosedPortNotices {
     private record Name(Route route, String port, String client) {}
 
     private final Cache<Name, Boolean> told = CacheBuilder.newBuilder()
+            .ticker(Time.TICKER)
             .expireAfterAccess(Duration.ofMinutes(1))
             .maximumWeight(BYTES)
             .<Name, Boolean>weigher((name, _) ->

@@ -6,6 +6,7 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.engine.Opening;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Requester;
@@ -62,7 +63,7 @@ final class ForwardedRequest {
         this.ports = ports;
         this.leaderRequest = leaderRequest;
         this.timeout = timeout;
-        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+        this.deadlineNanos = Time.nanos() + timeout.toNanos();
         this.requester = requester;
         this.thread = requester.thread();
         this.resumesAny =
@@ -130,8 +131,7 @@ final class ForwardedRequest {
         CompletableFuture<Delivery> sent = forwarder.ask(
                 leader,
                 route,
-                leaderRequest.withTimes(
-                        remaining, System.nanoTime() - (deadlineNanos - timeout.toNanos()), mayHaveHappened),
+                leaderRequest.withTimes(remaining, Time.nanos() - (deadlineNanos - timeout.toNanos()), mayHaveHappened),
                 roomBytes,
                 Duration.ofNanos(remaining + GRACE_NANOS),
                 thread);
@@ -266,6 +266,6 @@ final class ForwardedRequest {
     }
 
     private long remainingNanos() {
-        return Math.max(0, deadlineNanos - System.nanoTime());
+        return Math.max(0, deadlineNanos - Time.nanos());
     }
 }

@@ -15,29 +15,51 @@ import dev.tidelock.server.security.AccessGrant;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Has single requests answered by whichever server leads their port's shard. */
 public final class Forwarder {
     private final Ports ports;
     private final String self;
-    private final Network network;
+    private final BooleanSupplier live;
+    private final LongFunction<EventExecutor> threads;
     private final Service service;
 
     public Forwarder(Ports ports, Member member, Network network) {
-        this(ports, member.self().id(), network, handler -> member.service("ports.v3", handler));
+        this(ports, member, () -> network.liveness().isLive(), network::threadFor);
     }
 
-    private Forwarder(Ports ports, String self, Network network, Function<Service.Handler, Service> services) {
+    /**
+     * @param live see {@link dev.tidelock.server.api.Liveness#isLive}
+     * @param threads see {@link Network#threadFor}
+     */
+    public Forwarder(Ports ports, Member member, BooleanSupplier live, LongFunction<EventExecutor> threads) {
+        this(ports, member.self().id(), live, threads, handler -> member.service("ports.v3", handler));
+    }
+
+    private Forwarder(
+            Ports ports,
+            String self,
+            BooleanSupplier live,
+            LongFunction<EventExecutor> threads,
+            Function<Service.Handler, Service> services) {
         this.ports = ports;
-        this.network = network;
+        this.live = live;
+        this.threads = threads;
         this.self = self;
         service = services.apply((_, request) -> serve(request));
     }
 
     /** One that takes every leader for another server, and serves what it forwards. */
     public static Forwarder toItself(Ports ports, Network network) {
-        return new Forwarder(ports, "", network, handler -> (server, request, _) -> handler.handle(server, request));
+        return new Forwarder(
+                ports,
+                "",
+                () -> network.liveness().isLive(),
+                network::threadFor,
+                handler -> (server, request, _) -> handler.handle(server, request));
     }
 
     /**
@@ -76,7 +98,7 @@ public final class Forwarder {
     }
 
     boolean isLive() {
-        return network.liveness().isLive();
+        return live.getAsBoolean();
     }
 
     /** One try at one server. If that is this one, the response shares its values with the shard, and needs no room yet. */
@@ -99,7 +121,7 @@ public final class Forwarder {
         int roomBytes = Delivery.leadingNumber(request);
         ByteString bytes = request.substring(Integer.BYTES);
         // On one thread, a withdrawal cannot overtake its request.
-        EventExecutor thread = network.threadFor(LeaderRequest.ticketOf(bytes));
+        EventExecutor thread = threads.apply(LeaderRequest.ticketOf(bytes));
         return Cancellable.map(
                 Cancellable.compose(
                         CompletableFuture.supplyAsync(() -> LeaderRequest.read(bytes), thread),

@@ -2,6 +2,7 @@ package dev.tidelock.server.ports;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.tidelock.net.environment.Time;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -30,7 +31,7 @@ public final class Hearing {
     }
 
     synchronized boolean isSilent(PortClient client) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = Time.nanos();
         return ways.get(new Name(client)).stream().allMatch(way -> nowNanos - way.getAsLong() >= SILENCE_NANOS);
     }
 }

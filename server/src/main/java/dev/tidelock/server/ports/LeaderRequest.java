@@ -13,10 +13,10 @@ import dev.tidelock.client.proto.Response;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
+import dev.tidelock.net.environment.Chance;
 import dev.tidelock.server.security.Grants;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +35,7 @@ record LeaderRequest(
     private static final int BEARER_FIELD = 1001;
 
     static LeaderRequest of(PortClient client, @Nullable Bearer bearer, Batch batch) {
-        return new LeaderRequest(
-                client, bearer, batch, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), false, false);
+        return new LeaderRequest(client, bearer, batch, Chance.random().nextLong(1, Long.MAX_VALUE), false, false);
     }
 
     /** The server that took the request has checked its token, and servers trust each other. */

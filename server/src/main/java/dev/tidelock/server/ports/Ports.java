@@ -12,14 +12,15 @@ import dev.tidelock.cluster.Venue;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.model.Operation;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.metrics.Metrics;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +63,8 @@ public final class Ports {
      * straight there.
      */
     CompletableFuture<Route> locateElsewhere(PortClient client, int shard) {
-        return directory
-                .arrival(client.connector(), client.port())
-                .completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
+        return Time.completeOnTimeout(
+                        directory.arrival(client.connector(), client.port()), Duration.ofMillis(LONGEST_HOLD_MILLIS))
                 .thenCompose(_ -> {
                     Route route = running(client);
                     return route == null || route.shard() == shard ? locateAfresh(client) : locate(client);
@@ -172,7 +172,7 @@ public final class Ports {
         }
         var held = new CompletableFuture<Void>();
         Runnable withdraw = leaderWatch.onLeader(shard, leader == null ? null : leader.id(), () -> held.complete(null));
-        return held.completeOnTimeout(null, LONGEST_HOLD_MILLIS, TimeUnit.MILLISECONDS)
+        return Time.completeOnTimeout(held, Duration.ofMillis(LONGEST_HOLD_MILLIS))
                 .thenRun(withdraw);
     }
 

@@ -11,9 +11,9 @@ import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
 import dev.tidelock.model.Operation;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
-import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -184,8 +184,8 @@ public final class ShardSession {
     }
 
     private void submit(Batch batch, long forwardedNanos, boolean again, Consumer<Session> work) {
-        long arrivedNanos = System.nanoTime();
-        long sentNanos = Ticker.systemTicker().nanoTime() - forwardedNanos;
+        long arrivedNanos = Time.nanos();
+        long sentNanos = Time.loopNanos() - forwardedNanos;
         leadership.submit(port, batch.bytes(), _ -> {
             if (session != null && !answers.hasFailed()) {
                 answers.expect(batch, arrivedNanos);

@@ -34,7 +34,7 @@ public final class Tunnels {
 
     private record Key(String server, long id) {}
 
-    private final MemoryPlan plan = MemoryPlan.OF_PROCESS;
+    private final MemoryPlan plan = MemoryPlan.ofServer();
     private final Map<Key, Tunnel> open = new ConcurrentHashMap<>();
     private final Map<String, SendQueue> queues = new ConcurrentHashMap<>();
     private final Network network;

@@ -13,13 +13,13 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.net.Greeting;
+import dev.tidelock.net.environment.Chance;
 import dev.tidelock.replication.Replication;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +45,7 @@ public final class Adoption {
     private static final Method<String, Boolean> RELEASE = new Method<>("release", String.class, Boolean.class);
 
     /** The id that this server proposes. It is also the version of a call, so that a late one adopts no later folders. */
-    private final String name = UUID.randomUUID().toString();
+    private final String name = Chance.uuid();
 
     private final String self;
     private final Quarantine quarantine;

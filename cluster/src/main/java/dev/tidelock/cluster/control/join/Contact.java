@@ -6,6 +6,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,7 +59,7 @@ final class Contact {
         } else if (outage.passed() && !searching) {
             searching = true;
             List<Shard> shards = new ArrayList<>(view.get().dataShards());
-            Collections.shuffle(shards);
+            Collections.shuffle(shards, Chance.random());
             if (lastHeard != null) {
                 shards.addFirst(lastHeard);
             }

@@ -20,6 +20,7 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -267,7 +267,7 @@ public final class Follower {
     }
 
     static <T> T anyOf(List<T> choices) {
-        return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+        return choices.get(Chance.random().nextInt(choices.size()));
     }
 
     static Duration spread(Duration perServer, int servers) {

@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.control.join;
 
 import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +27,7 @@ final class SharedCatalogRead {
     synchronized CompletableFuture<Boolean> ask() {
         CompletableFuture<Boolean> shared = next;
         if (shared == null) {
-            shared = new CompletableFuture<Boolean>()
-                    .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS);
+            shared = Time.completeOnTimeout(new CompletableFuture<>(), false, patience);
             next = shared;
         }
         if (!looking) {

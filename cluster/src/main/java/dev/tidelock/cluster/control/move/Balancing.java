@@ -17,6 +17,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.net.Bugs;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -150,6 +151,6 @@ public final class Balancing {
     }
 
     private static double now() {
-        return System.nanoTime() / 1e9;
+        return Time.nanos() / 1e9;
     }
 }

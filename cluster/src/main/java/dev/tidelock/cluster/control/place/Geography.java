@@ -1,12 +1,13 @@
 package dev.tidelock.cluster.control.place;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.net.environment.Expiring;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,7 +49,7 @@ public final class Geography {
 
     public Geography(Calls calls, Supplier<Catalog> catalog, LiveServers liveServers) {
         Map<String, Map<String, Long>> quickest = new HashMap<>();
-        roundTripNanos = Suppliers.memoizeWithExpiration(
+        roundTripNanos = new Expiring<>(
                 () -> {
                     // A busy moment must not make two sites seem farther apart.
                     survey(calls, oneAtEachSite(catalog.get(), liveServers))
@@ -117,9 +118,9 @@ public final class Geography {
 
     static long roundTripNanos(Calls calls, String server) {
         return LongStream.generate(() -> {
-                    long sentNanos = System.nanoTime();
+                    long sentNanos = Time.nanos();
                     var _ = calls.call(server, ECHO, true, PATIENCE);
-                    return System.nanoTime() - sentNanos;
+                    return Time.nanos() - sentNanos;
                 })
                 .limit(ECHOES)
                 .reduce(Long.MAX_VALUE, Math::min);

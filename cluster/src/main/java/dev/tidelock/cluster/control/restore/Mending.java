@@ -12,6 +12,7 @@ import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.model.Part;
+import dev.tidelock.net.environment.Mutex;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class Mending {
 
     public record Request(List<String> connectors) {}
 
+    private final Mutex mutex = new Mutex();
     private final CatalogWriter writer;
     private final Deployer deployer;
     private final Calls calls;
@@ -74,21 +76,23 @@ public final class Mending {
     }
 
     /** One at a time, since a definition can take much memory. */
-    private synchronized void install(Orders.Target target) {
-        Definition definition = writer.definition(target.deployment());
-        if (definition == null) {
-            throw Waiting.unavailable("its definition was lost with the catalog");
-        }
-        Part part = definition.plan().parts().stream()
-                .filter(each -> each.shard() == target.shard())
-                .findFirst()
-                .orElseThrow();
-        var order = new Orders.Install(target, part, Portion.ALL, target.deployment(), List.of(), 1);
-        String hindrance =
-                leaders.call(target.shard(), Orders.INSTALL, order, PATIENCE).hindrance();
-        if (hindrance != null) {
-            throw Waiting.unavailable(hindrance);
-        }
-        leaders.call(target.shard(), Orders.THAW, target, PATIENCE);
+    private void install(Orders.Target target) {
+        mutex.run(() -> {
+            Definition definition = writer.definition(target.deployment());
+            if (definition == null) {
+                throw Waiting.unavailable("its definition was lost with the catalog");
+            }
+            Part part = definition.plan().parts().stream()
+                    .filter(each -> each.shard() == target.shard())
+                    .findFirst()
+                    .orElseThrow();
+            var order = new Orders.Install(target, part, Portion.ALL, target.deployment(), List.of(), 1);
+            String hindrance = leaders.call(target.shard(), Orders.INSTALL, order, PATIENCE)
+                    .hindrance();
+            if (hindrance != null) {
+                throw Waiting.unavailable(hindrance);
+            }
+            leaders.call(target.shard(), Orders.THAW, target, PATIENCE);
+        });
     }
 }

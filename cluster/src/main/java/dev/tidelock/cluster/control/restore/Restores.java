@@ -27,6 +27,8 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.engine.store.Format;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Levels;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Mutex;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,7 @@ public final class Restores {
     public static final Method<Restore.Abandon, Restore.Abandoned> ABANDON =
             new Method<>("restore-abandon", Restore.Abandon.class, Restore.Abandoned.class);
 
+    private final Mutex mutex = new Mutex();
     private final CatalogWriter writer;
     private final LiveServers liveServers;
     private final Deployer deployer;
@@ -63,7 +65,7 @@ public final class Restores {
     private final LeaderCalls leaders;
     private final Leaders claims;
 
-    // The latest backup's catalog, as far as it has come. Guarded by this.
+    // The latest backup's catalog, as far as it has come. Guarded by the mutex.
     private String loadedId = "";
     private ByteString loaded = ByteString.EMPTY;
     private boolean loadedWhole;
@@ -83,78 +85,89 @@ public final class Restores {
         this.leaders = leaders;
     }
 
-    public synchronized boolean load(Restore.Piece piece) {
-        if (piece.offset() == 0) {
-            loadedId = piece.id();
-        } else if (!piece.id().equals(loadedId) || piece.offset() < 0 || piece.offset() > loaded.size()) {
-            throw notLoaded();
-        }
-        ByteString next = loaded.substring(0, (int) piece.offset()).concat(Loads.contentOf(piece));
-        Footprint.requireRoom("the backup's catalog would take", next.size(), MemoryPlan.OF_PROCESS.heapBytes());
-        loaded = next;
-        loadedWhole = piece.last();
-        return true;
-    }
-
-    public synchronized Restore.Begun begin(Restore request) {
-        writer.confirm();
-        requireReadable(request.formats(), writer.committed().level());
-        BackupCatalog backup = backup(request);
-        var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
-        if (!isAt(request, Stage.LOADING)) {
-            writer.update(edit -> {
-                // A version names a deployment, so none of the backup's may be given out again.
-                edit.markBeyond(backup.catalog().version());
-                prepare(edit, request, backup.catalog(), plan);
-            });
-            LOG.info(
-                    "Restoring {} connectors into shards {}",
-                    backup.catalog().connectors().size(),
-                    plan.shards());
-            awaitSites(plan.pinned());
-            emptyShards(request.id(), Stage.LOADING);
-        }
-        return new Restore.Begun(RestoreMark.stampIn(writer.committed()), plan.shards());
-    }
-
-    public synchronized Restore.Reply finish(Restore request) {
-        writer.confirm();
-        BackupCatalog backup = backup(request);
-        var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
-        if (!isAt(request, Stage.OVER)) {
-            if (!isAt(request, Stage.LOADING)) {
-                throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.REPLACED);
+    public boolean load(Restore.Piece piece) {
+        return mutex.get(() -> {
+            if (piece.offset() == 0) {
+                loadedId = piece.id();
+            } else if (!piece.id().equals(loadedId) || piece.offset() < 0 || piece.offset() > loaded.size()) {
+                throw notLoaded();
             }
-            requireLoaded(plan.shards());
-            saveDefinitions(backup);
-            List<Deployment> rows = backup.deployments();
-            writer.update(edit -> {
-                rows.forEach(edit::replace);
-                edit.restoreSettings(backup.catalog());
-                edit.put(new RestoreMark(request.id(), Stage.OVER));
-            });
-            LOG.info("The restore has finished");
-        }
-        List<String> connectors = backup.catalog().connectors();
-        // A move or change that the backup caught goes on by itself, however long it takes.
-        var _ = calls.answers(connectors, name -> deployer.whenSettled(name, () -> true));
-        loaded = ByteString.EMPTY;
-        loadedWhole = false;
-        return new Restore.Reply(connectors, plan.notes());
+            ByteString next = loaded.substring(0, (int) piece.offset()).concat(Loads.contentOf(piece));
+            Footprint.requireRoom(
+                    "the backup's catalog would take",
+                    next.size(),
+                    MemoryPlan.ofServer().heapBytes());
+            loaded = next;
+            loadedWhole = piece.last();
+            return true;
+        });
     }
 
-    public synchronized Restore.Abandoned abandon(Attempt attempt) {
-        writer.confirm();
-        boolean unfinished = RestoreMark.isUnfinished(writer.committed());
-        if (unfinished) {
-            String id = UUID.randomUUID().toString();
-            writer.update(edit -> {
-                edit.put(new RestoreMark(id, Stage.EMPTYING));
-                attempt.noteWork(edit, List.of());
-            });
-            emptyShards(id, Stage.OVER);
-        }
-        return new Restore.Abandoned(unfinished || attempt.earlierWork().isPresent());
+    public Restore.Begun begin(Restore request) {
+        return mutex.get(() -> {
+            writer.confirm();
+            requireReadable(request.formats(), writer.committed().level());
+            BackupCatalog backup = backup(request);
+            var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
+            if (!isAt(request, Stage.LOADING)) {
+                writer.update(edit -> {
+                    // A version names a deployment, so none of the backup's may be given out again.
+                    edit.markBeyond(backup.catalog().version());
+                    prepare(edit, request, backup.catalog(), plan);
+                });
+                LOG.info(
+                        "Restoring {} connectors into shards {}",
+                        backup.catalog().connectors().size(),
+                        plan.shards());
+                awaitSites(plan.pinned());
+                emptyShards(request.id(), Stage.LOADING);
+            }
+            return new Restore.Begun(RestoreMark.stampIn(writer.committed()), plan.shards());
+        });
+    }
+
+    public Restore.Reply finish(Restore request) {
+        return mutex.get(() -> {
+            writer.confirm();
+            BackupCatalog backup = backup(request);
+            var plan = new RestorePlan(request, backup, writer.committed(), liveServers);
+            if (!isAt(request, Stage.OVER)) {
+                if (!isAt(request, Stage.LOADING)) {
+                    throw new ClusterException(ClusterException.Kind.REFUSED, RestoreMark.REPLACED);
+                }
+                requireLoaded(plan.shards());
+                saveDefinitions(backup);
+                List<Deployment> rows = backup.deployments();
+                writer.update(edit -> {
+                    rows.forEach(edit::replace);
+                    edit.restoreSettings(backup.catalog());
+                    edit.put(new RestoreMark(request.id(), Stage.OVER));
+                });
+                LOG.info("The restore has finished");
+            }
+            List<String> connectors = backup.catalog().connectors();
+            // A move or change that the backup caught goes on by itself, however long it takes.
+            var _ = calls.answers(connectors, name -> deployer.whenSettled(name, () -> true));
+            loaded = ByteString.EMPTY;
+            loadedWhole = false;
+            return new Restore.Reply(connectors, plan.notes());
+        });
+    }
+
+    public Restore.Abandoned abandon(Attempt attempt) {
+        return mutex.get(() -> {
+            writer.confirm();
+            boolean unfinished = RestoreMark.isUnfinished(writer.committed());
+            if (unfinished) {
+                String id = Chance.uuid();
+                writer.update(edit -> {
+                    edit.put(new RestoreMark(id, Stage.EMPTYING));
+                    attempt.noteWork(edit, List.of());
+                });
+                emptyShards(id, Stage.OVER);
+            }
+            return new Restore.Abandoned(unfinished || attempt.earlierWork().isPresent());
+        });
     }
 
     private static void prepare(Edit edit, Restore request, Catalog backup, RestorePlan plan) {
@@ -180,7 +193,7 @@ public final class Restores {
         }
         // Servers of the backup's cluster may yet turn up at this one's addresses.
         backup.history().clusterIds().forEach(edit::noteRival);
-        plan.place(edit, MemoryPlan.OF_PROCESS.heapBytes());
+        plan.place(edit, MemoryPlan.ofServer().heapBytes());
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.erasedAs(edit.version())));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
     }

@@ -3,6 +3,7 @@ package dev.tidelock.cluster.control.term;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Method;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class Absences {
 
     private synchronized void keep(Report report) {
         last = report;
-        lastAtNanos = System.nanoTime();
+        lastAtNanos = Time.nanos();
     }
 
     /** For the leader to call regularly, with the catalog's copies. It sends nothing while nobody is missing. */
@@ -64,7 +65,7 @@ public final class Absences {
     /** For each server that the last leader missed, since when, on this server's clock. */
     public synchronized Map<String, Long> sinceNanos() {
         Map<String, Long> since = new HashMap<>();
-        if (System.nanoTime() - lastAtNanos < shelfLife.toNanos()) {
+        if (Time.nanos() - lastAtNanos < shelfLife.toNanos()) {
             last.millis()
                     .forEach((server, millis) -> since.put(
                             server, lastAtNanos - Duration.ofMillis(millis).toNanos()));

@@ -59,7 +59,8 @@ public final class CatalogWriter {
         Consumer<Edit> ifWorking = edit -> Rollbacks.requireWorking(edit.base());
         write(
                 ifWorking.andThen(decide),
-                (before, after) -> Footprint.requireRoom(before, after, MemoryPlan.OF_PROCESS.heapBytes()));
+                (before, after) -> Footprint.requireRoom(
+                        before, after, MemoryPlan.ofServer().heapBytes()));
     }
 
     public void updateEvenIfStopped(Consumer<Edit> decide) {

@@ -16,12 +16,12 @@ import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.environment.Chance;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -50,9 +50,7 @@ public final class Changes {
     public record Copy(String id, String ifVersion, ByteString request) {
         public static Copy of(Method<?, ?> method, AdminCall call, ByteString request) {
             // A request with neither an id nor a version may be meant anew each time.
-            String id = call.id().isEmpty() && call.ifVersion().isEmpty()
-                    ? UUID.randomUUID().toString()
-                    : call.id();
+            String id = call.id().isEmpty() && call.ifVersion().isEmpty() ? Chance.uuid() : call.id();
             Hasher digest = Hashing.sha256().newHasher();
             List.of(method.name(), id, call.ifVersion())
                     .forEach(text -> digest.putInt(text.length()).putString(text, UTF_8));

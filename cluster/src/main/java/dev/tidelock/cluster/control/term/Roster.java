@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.place.LiveServers;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class Roster implements LiveServers {
     private final Set<Integer> everLed = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> missedSinceNanos;
     // A new leader has heard nobody, so silence counts from its election, unless the last leader missed the server too.
-    private final long beganNanos = System.nanoTime();
+    private final long beganNanos = Time.nanos();
     private volatile long lastJoinNanos = beganNanos;
 
     /** See {@link Absences#sinceNanos} for {@code missedSinceNanos}. */
@@ -117,7 +118,7 @@ public final class Roster implements LiveServers {
             throw Waiting.unavailable(clash);
         }
         LOG.info("Server {} is here: site {}, machine {}", server.id(), server.site(), server.machine());
-        lastJoinNanos = System.nanoTime();
+        lastJoinNanos = Time.nanos();
         // Counted as heard before the edit commits, or it could be marked away again at once.
         note(beat);
         edit.put(new Enrolment(
@@ -135,7 +136,7 @@ public final class Roster implements LiveServers {
 
     private void note(Beat beat) {
         String server = beat.server().id();
-        long now = System.nanoTime();
+        long now = Time.nanos();
         heard.put(
                 server,
                 new Heard(
@@ -154,7 +155,7 @@ public final class Roster implements LiveServers {
 
     /** Whether the server has been silent, or unable to keep copies, for longer than that and than a heartbeat takes. */
     public boolean uselessFor(String server, Duration span) {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         long presenceNanos = pace(server).presence().toNanos();
         return now - beganNanos > presenceNanos && now - fitAtNanos(server) > Math.max(span.toNanos(), presenceNanos);
     }
@@ -164,7 +165,7 @@ public final class Roster implements LiveServers {
         Map<String, Long> millis = new HashMap<>();
         for (Enrolment enrolment : writer.committed().members()) {
             String server = enrolment.server().id();
-            long nanos = System.nanoTime() - fitAtNanos(server);
+            long nanos = Time.nanos() - fitAtNanos(server);
             if (enrolment.state() == Enrolment.State.ACTIVE
                     && nanos > pace(server).presence().toNanos()) {
                 millis.put(server, Duration.ofNanos(nanos).toMillis());
@@ -181,11 +182,11 @@ public final class Roster implements LiveServers {
 
     private Duration silence(String server) {
         Heard last = heard.get(server);
-        return Duration.ofNanos(System.nanoTime() - (last == null ? beganNanos : last.atNanos()));
+        return Duration.ofNanos(Time.nanos() - (last == null ? beganNanos : last.atNanos()));
     }
 
     public Duration sinceLastJoin() {
-        return Duration.ofNanos(System.nanoTime() - lastJoinNanos);
+        return Duration.ofNanos(Time.nanos() - lastJoinNanos);
     }
 
     @Override

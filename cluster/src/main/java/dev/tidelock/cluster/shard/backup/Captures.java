@@ -19,14 +19,13 @@ import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.StateMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's side of a backup: it holds its commits, captures its state at the release, and keeps that while it is read. */
@@ -35,7 +34,7 @@ public final class Captures {
     private static final Duration HOLDS_KEPT = Duration.ofMinutes(1);
 
     /** A quarter of what the {@link MemoryPlan} leaves unplanned. */
-    private static final long ROOM_BYTES = MemoryPlan.OF_PROCESS.heapBytes() / 32;
+    private final long roomBytes = MemoryPlan.ofServer().heapBytes() / 32;
 
     // Roughly what a capture takes beside its state: for its buffers, and for each chunk that it pins.
     private static final long STREAM_BYTES = 256 << 10;
@@ -66,11 +65,12 @@ public final class Captures {
     private final Copies copies;
     private final Calls calls;
     private final Map<String, Group.Hold> holds = CacheBuilder.newBuilder()
+            .ticker(Time.TICKER)
             .expireAfterWrite(HOLDS_KEPT)
             .<String, Group.Hold>build()
             .asMap();
     private final Map<String, ChunkStream> streams = new ConcurrentHashMap<>();
-    private final CaptureRoom room = new CaptureRoom(ROOM_BYTES, System::nanoTime);
+    private final CaptureRoom room = new CaptureRoom(roomBytes, Time::nanos);
 
     public Captures(String self, Copies copies, Calls calls) {
         this.self = self;
@@ -143,8 +143,7 @@ public final class Captures {
                 unpin.run();
                 place.leave();
                 // The last read may be repeated, which needs the stream and not the state.
-                CompletableFuture.delayedExecutor(ChunkStream.PATIENCE.toSeconds(), TimeUnit.SECONDS)
-                        .execute(() -> streams.remove(key));
+                Time.after(ChunkStream.PATIENCE, () -> streams.remove(key));
             }
         });
         CopyReport report = copy.report();
@@ -155,7 +154,7 @@ public final class Captures {
                         report.term(),
                         report.used(),
                         copy.heapBytes(),
-                        MemoryPlan.OF_PROCESS.heapBytes()),
+                        MemoryPlan.ofServer().heapBytes()),
                 state instanceof CatalogMachine.Entry whole ? listing(whole.delta()) : null);
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copy;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.GroupStatus;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class ChunkRepair {
     public CompletableFuture<Boolean> gather(List<HashCode> wanted, long index) {
         gatheringIndex = index;
         var result = new CompletableFuture<Boolean>();
-        Thread.ofVirtual().name("chunk-gather-" + copy.shard()).start(() -> {
+        Threads.startVirtual("chunk-gather-" + copy.shard(), () -> {
             try {
                 gather(wanted, result);
             } finally {

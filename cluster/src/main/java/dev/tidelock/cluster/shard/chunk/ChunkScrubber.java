@@ -1,9 +1,11 @@
 package dev.tidelock.cluster.shard.chunk;
 
 import com.google.common.hash.HashCode;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,8 +41,8 @@ public final class ChunkScrubber implements AutoCloseable {
     }
 
     public void start() {
-        Thread.ofPlatform().name("chunk-scrub").daemon().start(() -> {
-            while (!Uninterruptibles.awaitUninterruptibly(closed, ROUND_EVERY)) {
+        Threads.startPlatform("chunk-scrub", () -> {
+            while (!Time.awaitUninterruptibly(closed, ROUND_EVERY)) {
                 round();
             }
         });
@@ -66,7 +68,7 @@ public final class ChunkScrubber implements AutoCloseable {
         if (pass.isEmpty()) {
             // In any fixed order, a server that is often restarted would never reach the end.
             List<HashCode> listed = new ArrayList<>(copy.machine().chunks());
-            Collections.shuffle(listed);
+            Collections.shuffle(listed, Chance.random());
             pass.addAll(listed);
         }
         for (long bytes = 0; bytes < mostBytes && !pass.isEmpty(); ) {

@@ -7,7 +7,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Service;
@@ -21,6 +20,7 @@ import dev.tidelock.cluster.shard.chunk.ChunkService.Listing;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Throttle;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.storage.ChunkStore;
 import java.io.IOException;
@@ -65,7 +65,7 @@ public final class ChunkTransfers implements AutoCloseable {
     private final Copies copies;
     private final Service reads;
     private final Service stores;
-    private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
+    private final Throttle pace = new Throttle(BYTES_PER_SECOND);
     private final Map<String, Semaphore> windows = new ConcurrentHashMap<>();
 
     public ChunkTransfers(Transport transport, CatalogView view, Copies copies) {
@@ -237,7 +237,7 @@ public final class ChunkTransfers implements AutoCloseable {
         for (String server : servers) {
             try {
                 ByteString content = read(server, new ChunkService.Place(ChunkService.ANY_SHARD, hash, offset));
-                pace.acquire(Math.max(1, content.size()));
+                pace.take(Math.max(1, content.size()));
                 return new Chunks.Piece(offset, content);
             } catch (ClusterException e) {
                 failure.addSuppressed(e);

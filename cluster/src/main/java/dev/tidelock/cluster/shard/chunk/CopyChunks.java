@@ -7,6 +7,7 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.store.ChunkFormat;
 import dev.tidelock.model.Value;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Chunks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -31,7 +31,7 @@ public final class CopyChunks implements ChunkSink {
     private static final Logger LOG = LoggerFactory.getLogger(CopyChunks.class);
 
     /** The engine tries again as soon as it hears of a failure, and a read may ask every server. */
-    private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final Executor AFTER_A_PAUSE = task -> Time.after(Duration.ofSeconds(1), task);
 
     /** Gets a chunk from another server. It blocks, and fails with a {@link ClusterException}. */
     public interface Remote {
@@ -100,7 +100,7 @@ public final class CopyChunks implements ChunkSink {
     /** For {@link ChunkRepair}, between its rounds. */
     void awaitNews(Duration longest) {
         try {
-            var _ = news.tryAcquire(longest.toNanos(), TimeUnit.NANOSECONDS);
+            var _ = Time.tryAcquire(news, longest);
             news.drainPermits();
         } catch (InterruptedException e) {
             throw Waiting.interrupted();

@@ -1,9 +1,7 @@
 package dev.tidelock.cluster.shard.chunk;
 
+import dev.tidelock.net.environment.Threads;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Small pools for work on chunk files. A virtual thread would hold its carrier for as long as a disk hangs. */
 final class DiskThreads {
@@ -18,14 +16,6 @@ final class DiskThreads {
 
     /** It has no threads while it is idle, so it need not be closed. */
     static Executor named(String name, int threads) {
-        var pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name + "-", 1).daemon().factory());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return Threads.pool(name, threads);
     }
 }

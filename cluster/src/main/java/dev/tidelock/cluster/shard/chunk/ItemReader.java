@@ -38,7 +38,7 @@ final class ItemReader {
     /** For each item its offset and its checksum, and last the file's length. */
     private final Cache<HashCode, int[]> indexes = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(MemoryPlan.OF_PROCESS.heapBytes() / PART_OF_HEAP)
+            .maximumWeight(MemoryPlan.ofServer().heapBytes() / PART_OF_HEAP)
             .weigher((HashCode _, int[] index) -> Integer.BYTES * index.length)
             .softValues()
             .build();

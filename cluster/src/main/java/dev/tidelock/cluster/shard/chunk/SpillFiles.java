@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.shard.chunk;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.engine.SpillSpace;
+import dev.tidelock.net.environment.Throttle;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ public final class SpillFiles implements SpillSpace {
     private final int shard;
     private final Path path;
     private final LongSupplier limitBytes;
-    private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
+    private final Throttle warnings = new Throttle(1.0 / 60);
 
     /** Not a channel, which the interruption of one reader would close for all. */
     private @Nullable RandomAccessFile latest;
@@ -53,7 +53,7 @@ public final class SpillFiles implements SpillSpace {
             Spilled spilled = new Spilled(file, latestBytes, content.length, checksum(content));
             spilled.write(content);
             latestBytes += content.length;
-            if (warnings.tryAcquire()) {
+            if (warnings.tryTake()) {
                 LOG.warn(
                         "Shard {} holds more than fits this server's heap, so some of its items are kept on disk",
                         shard);

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.BacklogUse;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.GroupStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ public final class BacklogLimiter {
     private final Copy copy;
     private final EngineHost host;
     private final Copy.Context context;
-    private final Stopwatch sinceAskedAll = Stopwatch.createStarted();
+    private final Stopwatch sinceAskedAll = Stopwatch.createStarted(Time.TICKER);
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
     private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
@@ -80,7 +81,9 @@ public final class BacklogLimiter {
                 ALLOWANCE,
                 shard -> isStopped(copies.get(shard))
                         ? new Allowance(Long.MAX_VALUE, Long.MAX_VALUE)
-                        : new Allowance(copies.space().mostBufferBytes(), MemoryPlan.OF_PROCESS.heapBytes()));
+                        : new Allowance(
+                                copies.space().mostBufferBytes(),
+                                MemoryPlan.ofServer().heapBytes()));
         calls.serve(
                 USES,
                 shard -> new Uses(usesAt(copies.requireHost(shard)).all().stream()

@@ -35,6 +35,7 @@ import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.Replication;
@@ -121,7 +122,7 @@ public final class Copy implements LocalCopy {
     /** The latest term in which this copy has let clients in. */
     private volatile long openTerm;
 
-    private volatile long leastHeapBytes = MemoryPlan.OF_PROCESS.heapBytes();
+    private volatile long leastHeapBytes = MemoryPlan.ofServer().heapBytes();
 
     private final EngineTerms terms = new EngineTerms();
 
@@ -146,7 +147,7 @@ public final class Copy implements LocalCopy {
                         new SpillFiles(
                                 shard,
                                 context.folder(),
-                                () -> heapShare(MemoryPlan.OF_PROCESS.heapBytes())
+                                () -> heapShare(MemoryPlan.ofServer().heapBytes())
                                         .bytes()),
                         chunks);
     }
@@ -281,8 +282,8 @@ public final class Copy implements LocalCopy {
 
     /** From the {@link BacklogLimiter}, with the smallest heap among the shard's servers. */
     void fitHeap(long bytes) {
-        if (Math.min(bytes, MemoryPlan.OF_PROCESS.heapBytes()) != leastHeapBytes) {
-            leastHeapBytes = Math.min(bytes, MemoryPlan.OF_PROCESS.heapBytes());
+        if (Math.min(bytes, MemoryPlan.ofServer().heapBytes()) != leastHeapBytes) {
+            leastHeapBytes = Math.min(bytes, MemoryPlan.ofServer().heapBytes());
             shareHeap();
         }
     }
@@ -297,10 +298,14 @@ public final class Copy implements LocalCopy {
         Catalog catalog = context.view().get();
         Multiset<String> copies = HashMultiset.create();
         catalog.dataShards().forEach(any -> copies.addAll(any.holders()));
-        return MemoryPlan.OF_PROCESS.shardShare(
-                catalog.copies(shard).stream().mapToInt(copies::count).max().orElse(Shard.COPIES),
-                mostDefinitionBytes(),
-                heapBytes);
+        return MemoryPlan.ofServer()
+                .shardShare(
+                        catalog.copies(shard).stream()
+                                .mapToInt(copies::count)
+                                .max()
+                                .orElse(Shard.COPIES),
+                        mostDefinitionBytes(),
+                        heapBytes);
     }
 
     /** On any of the shard's servers. */
@@ -317,11 +322,9 @@ public final class Copy implements LocalCopy {
         if (machine instanceof ShardMachine data
                 && standby.isRehearsalDue(data.installs(), leading)
                 && hasRoomToRehearse()) {
-            Thread.ofPlatform()
-                    .name("warm-up-" + shard)
-                    .daemon()
-                    .uncaughtExceptionHandler((_, e) -> Bugs.report("Could not warm up shard " + shard, e))
-                    .start(data::warmUp);
+            Thread thread = Threads.platform("warm-up-" + shard).newThread(data::warmUp);
+            thread.setUncaughtExceptionHandler((_, e) -> Bugs.report("Could not warm up shard " + shard, e));
+            thread.start();
         }
     }
 
@@ -414,7 +417,7 @@ public final class Copy implements LocalCopy {
     }
 
     private boolean hasRoomToRehearse() {
-        return mostDefinitionBytes() <= Footprint.limit(MemoryPlan.OF_PROCESS.heapBytes());
+        return mostDefinitionBytes() <= Footprint.limit(MemoryPlan.ofServer().heapBytes());
     }
 
     /** It walks the whole catalog, so the answer is kept while neither has changed. */

@@ -1,9 +1,10 @@
 package dev.tidelock.cluster.shard.copy;
 
 import com.google.common.math.LongMath;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -51,10 +52,10 @@ public final class DiskSpace implements AutoCloseable {
     }
 
     public void start() {
-        Thread.ofPlatform().name("disk-space").daemon().start(() -> {
+        Threads.startPlatform("disk-space", () -> {
             do {
                 measure();
-            } while (!Uninterruptibles.awaitUninterruptibly(closed, lifeOf(mostBufferBytes())));
+            } while (!Time.awaitUninterruptibly(closed, lifeOf(mostBufferBytes())));
         });
     }
 

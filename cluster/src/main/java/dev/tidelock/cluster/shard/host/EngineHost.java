@@ -15,15 +15,15 @@ import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Loop;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Appender;
-import io.netty.util.concurrent.Ticker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -132,7 +132,7 @@ public final class EngineHost implements Leadership {
 
     /** The engine's clock, which is the loop's. */
     public static long nowNanos() {
-        return Ticker.systemTicker().nanoTime();
+        return Time.loopNanos();
     }
 
     public void start() {
@@ -305,10 +305,10 @@ public final class EngineHost implements Leadership {
             Server successor, Duration limit, boolean urgent, Supplier<CompletableFuture<Void>> transfer) {
         announceSuccessor(successor);
         CompletableFuture<Boolean> named = ask((leader, answer) -> leader.beginHandover(() -> answer.complete(true)));
-        CompletableFuture<Boolean> due = urgent
-                ? named.completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS)
-                : named.orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
-        return due.thenComposeAsync(_ -> transfer.get()).whenComplete((_, _) -> submit(0, Engine::endHandover));
+        CompletableFuture<Boolean> due =
+                urgent ? Time.completeOnTimeout(named, false, limit) : Time.orTimeout(named, limit);
+        return due.thenComposeAsync(_ -> transfer.get(), Threads.SHARED)
+                .whenComplete((_, _) -> submit(0, Engine::endHandover));
     }
 
     public void announceSuccessor(Server successor) {
@@ -409,7 +409,7 @@ public final class EngineHost implements Leadership {
 
         @Override
         public long epochMillis(long nowNanos) {
-            return System.currentTimeMillis();
+            return Time.epochMillis();
         }
 
         @Override

@@ -3,15 +3,17 @@ package dev.tidelock.cluster.shard.host;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.engine.Host;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.PerServer;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,14 +27,10 @@ final class Jobs {
 
     private static final Duration POLL = Duration.ofMillis(50);
 
-    static final int PERMIT_COUNT = MemoryPlan.OF_PROCESS.largeEvaluations();
-
-    private static final Semaphore CORES =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
-    private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
-
-    private static final ThreadFactory THREADS =
-            Thread.ofVirtual().name("engine-job").factory();
+    private static final PerServer<Semaphore> CORES = new PerServer<>(() ->
+            new Semaphore(Math.max(1, Environment.current().cores() / 2), true));
+    private static final PerServer<Semaphore> PERMITS =
+            new PerServer<>(() -> new Semaphore(MemoryPlan.ofServer().largeEvaluations(), true));
 
     private final LoadingCache<Long, Shares> deployments =
             CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Shares::new));
@@ -47,7 +45,7 @@ final class Jobs {
 
     void start(long deployment, Host.Job job) {
         Slices slices = new Slices(deployments.getUnchecked(deployment));
-        THREADS.newThread(() -> run(job, slices)).start();
+        Threads.startVirtual("engine-job", () -> run(job, slices));
     }
 
     private void run(Host.Job job, Slices slices) {
@@ -70,7 +68,7 @@ final class Jobs {
         }
         // Or large results would pile up before an engine that is behind.
         while (slices.reservationIsDue) {
-            if (Uninterruptibles.awaitUninterruptibly(takenIn, POLL) || ended.getAsBoolean()) {
+            if (Time.awaitUninterruptibly(takenIn, POLL) || ended.getAsBoolean()) {
                 slices.settleReservation();
             }
         }
@@ -97,15 +95,15 @@ final class Jobs {
     }
 
     private static final class Shares {
-        final Share core = new Share(CORES);
-        final Share permit = new Share(PERMITS);
+        final Share core = new Share(CORES.get());
+        final Share permit = new Share(PERMITS.get());
         final Semaphore reservation = new Semaphore(1, true);
     }
 
     /** One job's time on a core. */
     private final class Slices implements Patience {
         private final Shares shares;
-        private final WorkPool.Lease results = MemoryPlan.OF_PROCESS.work.new Lease(WorkPool.Task.SEARCH, 0);
+        private final WorkPool.Lease results = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.SEARCH, 0);
         private long endNanos;
         private boolean hasReservation;
 

@@ -1,7 +1,9 @@
 package dev.tidelock.cluster.shard.host;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.PerServer;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,25 +14,27 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Pressure {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The launcher sets it, because it tells each server of a shared machine that it has only its share. */
-    private static final int MACHINE_CORES =
-            Integer.getInteger("tidelock.machine.cores", Runtime.getRuntime().availableProcessors());
-
     // Work queues for a core when the idle cores are about as few as the square root of all of them.
     private static final double AMPLE_SLACK = 1.05;
     private static final double SCANT_SLACK = 0.75;
 
-    private static final AtomicLong SAMPLED_AT_NANOS = new AtomicLong(System.nanoTime());
-    private static volatile double level;
+    private static final PerServer<Pressure> OF_SERVER = new PerServer<>(Pressure::new);
+
+    private final AtomicLong sampledAtNanos = new AtomicLong(Time.nanos());
+    private volatile double level;
 
     private Pressure() {}
 
+    static Pressure ofServer() {
+        return OF_SERVER.get();
+    }
+
     /** It samples only when asked, so that an idle server pays nothing. */
-    static double now() {
-        long sampledAt = SAMPLED_AT_NANOS.get();
-        long now = System.nanoTime();
-        if (now - sampledAt > SAMPLE_NANOS && SAMPLED_AT_NANOS.compareAndSet(sampledAt, now)) {
-            Thread.startVirtualThread(Pressure::sample);
+    double now() {
+        long sampledAt = sampledAtNanos.get();
+        long now = Time.nanos();
+        if (now - sampledAt > SAMPLE_NANOS && sampledAtNanos.compareAndSet(sampledAt, now)) {
+            Threads.VIRTUAL.execute(this::sample);
         }
         return level;
     }
@@ -41,12 +45,11 @@ final class Pressure {
         return Math.clamp((Math.min(AMPLE_SLACK, Math.sqrt(cores)) - slack) / (AMPLE_SLACK - SCANT_SLACK), 0, 1);
     }
 
-    private static synchronized void sample() {
-        double busyShare =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    private synchronized void sample() {
+        double busyShare = Environment.current().machineLoad();
         if (busyShare >= 0) {
             // Halfway only, since the level changes the load that it measures.
-            level = (level + of(busyShare, MACHINE_CORES)) / 2;
+            level = (level + of(busyShare, Environment.current().machineCores())) / 2;
         }
     }
 }

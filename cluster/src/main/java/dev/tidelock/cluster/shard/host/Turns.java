@@ -39,7 +39,7 @@ final class Turns {
     private final Queue<Appended> committed = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterBatch = new ArrayDeque<>();
     private final Queue<Gathering> afterGathering = new ArrayDeque<>();
-    private final Pacing pacing = new Pacing(Pressure::now);
+    private final Pacing pacing = new Pacing(Pressure.ofServer()::now);
     private int uncommittedRecords;
     private long uncommittedBytes;
     private long fastestCommitNanos = Long.MAX_VALUE;

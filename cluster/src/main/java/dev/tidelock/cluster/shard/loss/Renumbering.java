@@ -6,7 +6,7 @@ import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.state.ShardMachine;
-import java.util.concurrent.ThreadLocalRandom;
+import dev.tidelock.net.environment.Chance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ public final class Renumbering {
     private long unrecordedFork;
 
     static double anyShare() {
-        return ThreadLocalRandom.current().nextDouble(LEAST_SHARE, GREATEST_SHARE);
+        return Chance.random().nextDouble(LEAST_SHARE, GREATEST_SHARE);
     }
 
     public synchronized void noteNewEngine() {

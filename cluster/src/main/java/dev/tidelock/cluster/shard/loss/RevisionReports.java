@@ -12,12 +12,13 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Group;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ public final class RevisionReports {
         KnownRevisions known = scan.known();
         for (long index = scan.readIndex(); isSilent(copy, stopped); ) {
             Group.Records next = Waiting.result(
-                    copy.group().readUnapplied(index).orTimeout(READ_PATIENCE_SECONDS, TimeUnit.SECONDS));
+                    Time.orTimeout(copy.group().readUnapplied(index), Duration.ofSeconds(READ_PATIENCE_SECONDS)));
             if (copy.position() != applied) {
                 return;
             } else if (next.lastIndex() == index) {

@@ -15,14 +15,13 @@ import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Shipment;
 import dev.tidelock.engine.Space;
 import dev.tidelock.engine.Stock;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the catalog's leader how much a part holds, and hands it out in pieces. Neither changes the part. */
@@ -55,7 +54,7 @@ public final class Exports {
     /** Keeps its latest piece, for a request that is repeated. */
     private static final class Export {
         /** Two shipments of the same moves may be cut differently, so each has its own. */
-        final long ticket = ThreadLocalRandom.current().nextLong();
+        final long ticket = Chance.random().nextLong();
 
         private final Shipment shipment;
         private int number = -1;
@@ -75,8 +74,10 @@ public final class Exports {
     }
 
     private final Copies copies;
-    private final Cache<Long, Export> open =
-            CacheBuilder.newBuilder().expireAfterAccess(ABANDONED_AFTER).build();
+    private final Cache<Long, Export> open = CacheBuilder.newBuilder()
+            .ticker(Time.TICKER)
+            .expireAfterAccess(ABANDONED_AFTER)
+            .build();
 
     Exports(Copies copies) {
         this.copies = copies;
@@ -104,8 +105,7 @@ public final class Exports {
         if (piece.more()) {
             open.put(export.ticket, export);
             // The cache would let go of an abandoned export's items only when it is next used.
-            CompletableFuture.delayedExecutor(ABANDONED_AFTER.toSeconds() + 1, TimeUnit.SECONDS)
-                    .execute(open::cleanUp);
+            Time.after(ABANDONED_AFTER.plusSeconds(1), open::cleanUp);
         } else {
             open.invalidate(export.ticket);
         }

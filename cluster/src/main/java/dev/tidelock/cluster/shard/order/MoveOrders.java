@@ -11,8 +11,9 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.warm.TrialMove;
 import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.model.Part;
+import dev.tidelock.net.environment.Time;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** The {@link Orders} that move a part, as {@link dev.tidelock.engine.Mover} describes, and those that prepare for it. */
 public final class MoveOrders {
@@ -94,7 +95,7 @@ public final class MoveOrders {
         calls.serve(
                 SEND,
                 order -> orders.obey(order.target(), (admin, done) -> {
-                    var _ = done.completeOnTimeout(Progress.UNDER_WAY, 1, TimeUnit.SECONDS);
+                    Time.completeOnTimeout(done, Progress.UNDER_WAY, Duration.ofSeconds(1));
                     admin.mover()
                             .send(
                                     order.target().deployment(),

@@ -5,10 +5,10 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Portion;
+import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One attempt to install one part, at the leader of its shard. It fetches what the part inherits from the old shards and passes it on piece by
@@ -25,7 +25,7 @@ final class PartInstaller {
     private final LeaderCalls leaders;
     private final Orders orders;
     private final Orders.Install order;
-    private final long attempt = ThreadLocalRandom.current().nextLong();
+    private final long attempt = Chance.random().nextLong();
     private final List<ByteString> pieces = new ArrayList<>();
     private int deliveries;
 

@@ -123,7 +123,7 @@ public final class Gauges {
                 copies.space().reserveBytes()));
         addTraffic(all);
         addConnectors(all);
-        all.addAll(MemoryPlan.OF_PROCESS.readings());
+        all.addAll(MemoryPlan.ofServer().readings());
         return all;
     }
 

@@ -14,12 +14,13 @@ import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.engine.TracedStep;
 import dev.tidelock.engine.Tracers;
 import dev.tidelock.model.Value;
+import dev.tidelock.net.environment.Chance;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,13 +68,13 @@ public final class Taps {
     private final Copies copies;
     private final Calls calls;
     private final Map<Run, Tap> taps = new ConcurrentHashMap<>();
-    private final LoadingCache<Tracers, String> runIds = CacheBuilder.newBuilder()
-            .weakKeys()
-            .build(CacheLoader.from(() -> UUID.randomUUID().toString()));
+    private final LoadingCache<Tracers, String> runIds =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(() -> Chance.uuid()));
 
     /** A run's count outlasts its taps, for a reader that comes back late. */
     private final Cache<String, Tracers> runs = CacheBuilder.newBuilder()
             .maximumSize(REMEMBERED_RUNS)
+            .ticker(Time.TICKER)
             .expireAfterAccess(Duration.ofHours(1))
             .build();
 

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Time;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ public final class Leaders {
     private static final class Belief {
         volatile @Nullable String server;
         volatile boolean suspect;
-        volatile long confirmedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+        volatile long confirmedNanos = Time.nanos() - Duration.ofDays(1).toNanos();
         volatile long askedNanos = confirmedNanos;
         long term;
 
@@ -55,6 +55,7 @@ public final class Leaders {
     private final Map<Integer, Belief> beliefs = new ConcurrentHashMap<>();
     private final Map<Integer, Long> ownTerms = new ConcurrentHashMap<>();
     private final Map<Watcher, Boolean> watchers = CacheBuilder.newBuilder()
+            .ticker(Time.TICKER)
             .expireAfterWrite(WATCH_FOR)
             .<Watcher, Boolean>build()
             .asMap();
@@ -87,7 +88,7 @@ public final class Leaders {
             return transport.serverId();
         }
         Belief belief = belief(shard);
-        if (belief.suspect || System.nanoTime() - belief.confirmedNanos > QUIET_NANOS) {
+        if (belief.suspect || Time.nanos() - belief.confirmedNanos > QUIET_NANOS) {
             doubt(shard);
         }
         return lastKnown(shard);
@@ -111,8 +112,8 @@ public final class Leaders {
         Belief belief = belief(shard);
         synchronized (belief) {
             if (belief.news == null || belief.news.isDone()) {
-                belief.news = new CompletableFuture<Boolean>()
-                        .completeOnTimeout(false, ASK_EVERY_NANOS, TimeUnit.NANOSECONDS);
+                belief.news =
+                        Time.completeOnTimeout(new CompletableFuture<>(), false, Duration.ofNanos(ASK_EVERY_NANOS));
             }
             return belief.news;
         }
@@ -132,7 +133,7 @@ public final class Leaders {
     }
 
     public boolean confirmedWithin(int shard, Duration span) {
-        return ownTerms.containsKey(shard) || System.nanoTime() - belief(shard).confirmedNanos < span.toNanos();
+        return ownTerms.containsKey(shard) || Time.nanos() - belief(shard).confirmedNanos < span.toNanos();
     }
 
     /** A server that is known to be in the cluster, for one that has lost its view of the catalog. */
@@ -150,7 +151,7 @@ public final class Leaders {
 
     public void doubt(int shard) {
         Belief belief = belief(shard);
-        long now = System.nanoTime();
+        long now = Time.nanos();
         if (now - belief.askedNanos >= ASK_EVERY_NANOS) {
             belief.askedNanos = now;
             holders(view.get(), shard).forEach(server -> send(server, ASK, shard, 0, ""));
@@ -186,7 +187,7 @@ public final class Leaders {
 
     public void announced(int shard, String server, long term) {
         Belief belief = belief(shard);
-        long now = System.nanoTime();
+        long now = Time.nanos();
         synchronized (belief) {
             // A lower term wins over a long silence: a shard that an operator recovered may have gone back. But a
             // leader never hears from itself, so it would believe a predecessor that has woken up, and for good.

@@ -23,7 +23,7 @@ final class PooledPartMemory implements PartMemory {
     private boolean closed;
 
     PooledPartMemory() {
-        this(MemoryPlan.OF_PROCESS.builtParts);
+        this(MemoryPlan.ofServer().builtParts);
     }
 
     PooledPartMemory(SharedPool pool) {

@@ -18,6 +18,7 @@ import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.StateMachine;
 import java.io.DataInputStream;
@@ -245,7 +246,7 @@ public final class ShardMachine implements StateMachine {
 
     private synchronized void serveFeeds() {
         if (feeds.anyOpen()) {
-            feeds.serve(current(), () -> Thread.startVirtualThread(this::serveFeeds));
+            feeds.serve(current(), () -> Threads.VIRTUAL.execute(this::serveFeeds));
         }
     }
 

@@ -11,6 +11,8 @@ import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.net.Bugs;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ final class Demotions implements AutoCloseable {
     private final Handovers handovers;
     private final BooleanSupplier ready;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private final Thread thread = Thread.ofPlatform().name("demotions").daemon().unstarted(this::run);
+    private final Thread thread = Threads.platform("demotions").newThread(this::run);
     private final Map<Integer, CompletableFuture<Void>> transfers = new HashMap<>();
 
     Demotions(
@@ -72,7 +73,7 @@ final class Demotions implements AutoCloseable {
             } catch (RuntimeException e) {
                 Bugs.report("Could not judge whether this server is slow", e);
             }
-        } while (!Uninterruptibles.awaitUninterruptibly(closed, REVIEW_EVERY));
+        } while (!Time.awaitUninterruptibly(closed, REVIEW_EVERY));
     }
 
     private void review(Catalog catalog) {
@@ -107,10 +108,12 @@ final class Demotions implements AutoCloseable {
             }
             transfers.put(
                     shard.id(),
-                    warm.completeOnTimeout(false, Handovers.WARMING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                            .thenComposeAsync(_ -> slowWatch.verdict() == null
-                                    ? copy.handOver(next)
-                                    : copy.handOverWithin(next, HASTE)));
+                    Time.completeOnTimeout(warm, false, Handovers.WARMING_PATIENCE)
+                            .thenComposeAsync(
+                                    _ -> slowWatch.verdict() == null
+                                            ? copy.handOver(next)
+                                            : copy.handOverWithin(next, HASTE),
+                                    Threads.SHARED));
         });
     }
 

@@ -10,6 +10,7 @@ import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
+import dev.tidelock.net.environment.Threads;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -134,7 +135,8 @@ final class Handovers {
                 state.doublings = Math.min(state.doublings + 1, MAX_DOUBLINGS);
                 state.calm = Deadline.after(FLAP_WINDOW);
             }
-            state.transfer = prepare(catalog, copy, preferred).thenComposeAsync(_ -> copy.handOver(preferred));
+            state.transfer =
+                    prepare(catalog, copy, preferred).thenComposeAsync(_ -> copy.handOver(preferred), Threads.SHARED);
         }
     }
 

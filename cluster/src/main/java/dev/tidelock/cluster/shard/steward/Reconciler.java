@@ -21,6 +21,9 @@ import dev.tidelock.cluster.shard.warm.WarmUps;
 import dev.tidelock.cluster.slow.SlowWatch;
 import dev.tidelock.net.Bugs;
 import dev.tidelock.net.Transport;
+import dev.tidelock.net.environment.Mutex;
+import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -49,7 +52,7 @@ public final class Reconciler implements AutoCloseable {
     private final Demotions demotions;
     private final Handovers handovers;
     private final Semaphore wake = new Semaphore(0);
-    private final Thread thread = Thread.ofPlatform().name("steward").daemon().unstarted(this::run);
+    private final Thread thread = Threads.platform("steward").newThread(this::run);
     private volatile boolean closed;
     private volatile boolean joined;
     private volatile List<String> founders = List.of();
@@ -57,7 +60,7 @@ public final class Reconciler implements AutoCloseable {
     private volatile boolean begun;
 
     /** Held for each round. */
-    private final Object working = new Object();
+    private final Mutex working = new Mutex();
 
     // Guarded by working.
     private Saves saves;
@@ -90,7 +93,7 @@ public final class Reconciler implements AutoCloseable {
         handovers =
                 new Handovers(self, copies, warmUps, slowWatch, config.timing().returnAfter());
         demotions = new Demotions(self, view, copies, warmUps, slowWatch, handovers, () -> health().ready());
-        saves = new Saves(self, view.get(), System::nanoTime);
+        saves = new Saves(self, view.get(), Time::nanos);
     }
 
     public void start() {
@@ -117,12 +120,12 @@ public final class Reconciler implements AutoCloseable {
 
     /** Stops the copies and forgets the view, which are another cluster's. Copies start again as the next view names them. */
     public void leaveCluster() {
-        synchronized (working) {
+        working.run(() -> {
             copies.closeAll();
             view.clear();
-            saves = new Saves(self, view.get(), System::nanoTime);
+            saves = new Saves(self, view.get(), Time::nanos);
             assignedVersion = 0;
-        }
+        });
     }
 
     private synchronized void learnAddresses() {
@@ -144,13 +147,11 @@ public final class Reconciler implements AutoCloseable {
     private void run() {
         while (!closed) {
             try {
-                synchronized (working) {
-                    round();
-                }
+                working.run(this::round);
             } catch (RuntimeException e) {
                 Bugs.report("Could not look after this server's copies", e);
             }
-            var _ = Uninterruptibles.tryAcquireUninterruptibly(wake, rest());
+            var _ = Time.tryAcquireUninterruptibly(wake, rest());
             wake.drainPermits();
         }
     }
@@ -188,7 +189,7 @@ public final class Reconciler implements AutoCloseable {
             copies.noteAssigned(catalog);
             copies.startAssigned(catalog, confirmed);
             copies.shareHeap();
-            MemoryPlan.OF_PROCESS.setDefinitionBytes(new Footprint(catalog).on(self));
+            MemoryPlan.ofServer().setDefinitionBytes(new Footprint(catalog).on(self));
             housed = catalog.servers().get(self) != null
                     && !catalog.dataShards().isEmpty()
                     && (housed || !new ShardAssignment(catalog).isWaiting(self));

@@ -9,8 +9,8 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.host.Tally;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
+import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -134,16 +134,20 @@ public final class WarmUps {
 
     /** Returns how long it took. */
     private synchronized Duration drillUntilCompiled(Duration budget, BooleanSupplier mustStop) {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        Environment environment = Environment.current();
         Duration spent = Duration.ZERO;
-        while (compiler != null && !compiled && spent.compareTo(budget) <= 0 && !mustStop.getAsBoolean()) {
-            long compilingMillis = compiler.getTotalCompilationTime();
-            Stopwatch watch = Stopwatch.createStarted();
+        while (environment.compilingMillis().isPresent()
+                && !compiled
+                && spent.compareTo(budget) <= 0
+                && !mustStop.getAsBoolean()) {
+            long compilingMillis = environment.compilingMillis().orElseThrow();
+            Stopwatch watch = Stopwatch.createStarted(Time.TICKER);
             drill.accept(mustStop);
             Duration took = watch.elapsed();
             spent = spent.plus(took);
             compiled = !mustStop.getAsBoolean()
-                    && compiler.getTotalCompilationTime() - compilingMillis <= QUIET_COMPILER * took.toMillis();
+                    && environment.compilingMillis().orElseThrow() - compilingMillis
+                            <= QUIET_COMPILER * took.toMillis();
         }
         return spent;
     }

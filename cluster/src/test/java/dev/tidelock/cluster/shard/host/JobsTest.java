@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Step;
+import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.engine.Host;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class JobsTest {
+    private static final int PERMIT_COUNT = MemoryPlan.ofServer().largeEvaluations();
+
     private static final Duration LIMIT = Duration.ofMinutes(2);
 
     private record Job(Consumer<Patience> work, CountDownLatch finished) implements Host.Job {
@@ -52,9 +55,9 @@ class JobsTest {
     @Test
     void longSearchesWithTheLargestResultsLeaveAReservationToOthers() {
         Jobs jobs = new Jobs(() -> false, Runnable::run);
-        CountDownLatch reserved = new CountDownLatch(Jobs.PERMIT_COUNT);
+        CountDownLatch reserved = new CountDownLatch(PERMIT_COUNT);
         CountDownLatch smallFinished = new CountDownLatch(1);
-        CountDownLatch finished = new CountDownLatch(Jobs.PERMIT_COUNT);
+        CountDownLatch finished = new CountDownLatch(PERMIT_COUNT);
         Consumer<Patience> large = patience -> {
             patience.reserveResults(Step.MOST_BYTES / 2);
             patience.reserveResults(Step.MOST_BYTES);
@@ -69,7 +72,7 @@ class JobsTest {
             patience.releaseResults();
         };
         try {
-            for (int deployment = 1; deployment <= Jobs.PERMIT_COUNT; deployment++) {
+            for (int deployment = 1; deployment <= PERMIT_COUNT; deployment++) {
                 jobs.start(deployment, new Job(large, finished));
             }
             assertThat(Uninterruptibles.awaitUninterruptibly(reserved, LIMIT)).isTrue();
@@ -83,7 +86,7 @@ class JobsTest {
     @Test
     void jobsWaitForAPermitAndLeaveTheCoresToOthersMeanwhile() {
         Jobs jobs = new Jobs(() -> false, Runnable::run);
-        int count = Jobs.PERMIT_COUNT + 8;
+        int count = PERMIT_COUNT + 8;
         CountDownLatch started = new CountDownLatch(count);
         CountDownLatch smallFinished = new CountDownLatch(1);
         CountDownLatch finished = new CountDownLatch(count);
@@ -109,6 +112,6 @@ class JobsTest {
         } finally {
             smallFinished.countDown();
         }
-        assertThat(most.get()).isBetween(1, Jobs.PERMIT_COUNT);
+        assertThat(most.get()).isBetween(1, PERMIT_COUNT);
     }
 }
