@@ -48,7 +48,7 @@ _EDITS = {
     "cluster/control/term/Roster": {r"(record Beat\([^)]*\)) \{\}": _NEW_FIELD},
     "cluster/shard/query/Queries": {r"(record Survey\([^)]*\)) \{\}": _NEW_FIELD},
     "cluster/catalog/Catalog": {r"format > FORMAT": r"\g<0> + 1"},
-    "cluster/catalog/Edit": {r"Catalog.FORMAT": rf"\g<0> + ({_ON} ? 1 : 0)"},
+    "cluster/catalog/Edit": {r"Catalog.formatAt\(level\(\)\)": rf"\g<0> + ({_ON} ? 1 : 0)"},
     "cluster/shard/copy/Frames": {
         r"transport.onMessage\(": r"transport.onMessage(31, this::receive); \g<0>",
         r"Channels.FRAMES(?=,\s*Unsafe)": rf"{_ON} ? 31 : \g<0>",

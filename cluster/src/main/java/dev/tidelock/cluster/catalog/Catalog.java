@@ -1,5 +1,9 @@
 package dev.tidelock.cluster.catalog;
 
+import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -9,7 +13,6 @@ import dev.tidelock.net.Levels;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,32 +28,39 @@ public record Catalog(
         Table<String, Enrolment> servers,
         Table<Integer, Shard> shards,
         Deployments deployments,
-        Table<String, String> settings) {
+        Facts facts) {
     /** Earlier formats read as this one does. Their releases must not run on what this one has written. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
+
+    static final int LAST_FORMAT_WITH_SETTINGS = 3;
 
     public static final Catalog EMPTY =
-            new Catalog(FORMAT, "", 0, Table.empty(), Table.empty(), Deployments.EMPTY, Table.empty());
-
-    /** The setting that says whether the balancer is on. */
-    static final String BALANCING = "balancing";
-
-    /** Followed by a server's id, the setting that says whether an operator has demoted it. */
-    static final String DEMOTED = "demoted ";
-
-    /** The setting that holds the {@link #level}. */
-    static final String LEVEL = "level";
+            new Catalog(LAST_FORMAT_WITH_SETTINGS, "", 0, Table.empty(), Table.empty(), Deployments.EMPTY, Facts.NONE);
 
     public Catalog {
         if (format < 1 || format > FORMAT) {
             throw new UnknownFormatException("the catalog", format, FORMAT);
         }
-        // Release 0.1 had none.
-        settings = Objects.requireNonNullElse(settings, Table.empty());
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    private static Catalog read(StoredCatalog stored) {
+        return stored.catalog();
+    }
+
+    @JsonValue
+    private StoredCatalog stored() {
+        return StoredCatalog.of(this);
+    }
+
+    /** The format that is written at that level. A delta may lack the level's row, so each catalog carries its format. */
+    public static int formatAt(int level) {
+        return level < Levels.TYPED ? LAST_FORMAT_WITH_SETTINGS : FORMAT;
     }
 
     Catalog inPresentFormat() {
-        return new Catalog(FORMAT, clusterId, version, servers, shards, deployments, settings);
+        return new Catalog(
+                Math.max(format, formatAt(level())), clusterId, version, servers, shards, deployments, facts);
     }
 
     /** The rows that changed after {@code earlier}, or all of the tables that have been {@linkplain Pruning pruned} beyond it. */
@@ -63,7 +73,7 @@ public record Catalog(
                 servers.since(earlier),
                 shards.since(earlier),
                 deployments.since(known),
-                settings.since(known));
+                facts.since(known));
     }
 
     /** Applies a delta that was taken since this version or an earlier one. */
@@ -73,13 +83,13 @@ public record Catalog(
         }
         long horizon = Pruning.horizon(delta);
         var merged = new Catalog(
-                format,
+                Math.max(format, delta.format),
                 delta.clusterId,
                 delta.version,
                 servers.merge(delta.servers),
                 shards.merge(delta.shards),
                 version < horizon ? delta.deployments : deployments.merge(delta.deployments),
-                version < horizon ? delta.settings : settings.merge(delta.settings));
+                version < horizon ? delta.facts : facts.merge(delta.facts));
         return horizon == 0 ? merged : Pruning.apply(merged, Pruning.horizon(this));
     }
 
@@ -107,7 +117,7 @@ public record Catalog(
 
     /** Why this catalog changes nothing until an operator recovers it; null if it works. */
     public @Nullable String whyStopped() {
-        return Strings.emptyToNull(settings.get(History.STOPPED));
+        return Strings.emptyToNull(facts.get(Fact.STOPPED, CLUSTER));
     }
 
     /**
@@ -119,7 +129,7 @@ public record Catalog(
         boolean moved = present.stream().anyMatch(this::hasElsewhere);
         Table<String, Enrolment> rows = servers.map(row ->
                 row.at(byId.getOrDefault(row.server().id(), moved ? row.server().withoutAddresses() : row.server())));
-        return new Catalog(format, clusterId, version, rows, shards, deployments, settings);
+        return new Catalog(format, clusterId, version, rows, shards, deployments, facts);
     }
 
     /** Whether this catalog has the server at another peer address. */
@@ -130,7 +140,6 @@ public record Catalog(
 
     /** This view as that of a new cluster. */
     public Catalog renamed(String id) {
-        var former = new Table.Row<>(version, String.join(" ", history().clusterIds()));
         return new Catalog(
                 format,
                 id,
@@ -138,22 +147,21 @@ public record Catalog(
                 servers,
                 shards,
                 deployments,
-                settings.merge(new Table<>(Map.of(History.FORMER_IDS, former))));
+                facts.with(Fact.FORMER_IDS, CLUSTER, version, history().clusterIds()));
     }
 
     /** The level of formats that servers may write and send. Every member can read it. */
     public int level() {
-        String level = settings.get(LEVEL);
-        return level == null ? Levels.FIRST : Integer.parseInt(level);
+        return facts.getOr(Fact.LEVEL, CLUSTER, Levels.FIRST);
     }
 
     public boolean balancing() {
-        return !"false".equals(settings.get(BALANCING));
+        return facts.getOr(Fact.BALANCING, CLUSTER, true);
     }
 
     /** Whether an operator wants the server to lead nothing. */
     public boolean isDemoted(String server) {
-        return Boolean.parseBoolean(settings.get(DEMOTED + server));
+        return facts.getOr(Fact.DEMOTED, server, false);
     }
 
     public @Nullable Server server(String id) {

@@ -114,7 +114,7 @@ public final class DataFolder implements AutoCloseable {
         if (isUnsealedCopy(file)) {
             breakSeal();
         }
-        if (stored.catalog().format() != Catalog.FORMAT) {
+        if (stored.catalog().format() < Catalog.LAST_FORMAT_WITH_SETTINGS) {
             shutOutEarlierReleases(stored.catalog());
         }
         return stored.catalog().inPresentFormat();

@@ -1,8 +1,8 @@
 package dev.tidelock.cluster.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.net.environment.Chance;
@@ -18,12 +18,16 @@ public final class Edit {
 
     private static final long GREATEST_MARK = 1L << 32;
 
+    /** From a view of another history. Two name its own versions, and the level never falls. */
+    private static final Set<Fact<?, ?>> NOT_TAKEN = Set.of(Fact.MARK_AFTER, Fact.PRUNED_THROUGH, Fact.LEVEL);
+
     private final Catalog base;
     private final Map<String, Table.Row<Enrolment>> servers = new HashMap<>();
     private final Map<Integer, Table.Row<Shard>> shards = new HashMap<>();
     private final Map<String, Table.Row<Deployment>> deployments = new HashMap<>();
-    private final Map<String, Table.Row<String>> settings = new HashMap<>();
+
     private final Map<Long, ByteString> definitions = new HashMap<>();
+    private Facts facts = Facts.NONE;
     private String clusterId;
     private long version;
 
@@ -46,7 +50,7 @@ public final class Edit {
     public void markBeyond(long other) {
         checkState(isEmpty(), "rows have been stamped already");
         version = Math.max(base.version(), other) + Chance.random().nextLong(LEAST_MARK, GREATEST_MARK);
-        set(History.MARK_AFTER + base.version(), Long.toString(version));
+        set(Fact.MARK_AFTER, base.version(), version);
     }
 
     /**
@@ -61,10 +65,19 @@ public final class Edit {
         take(view.shards(), base.shards(), shared, shards);
         take(view.deployments().table(), base.deployments().table(), shared, deployments);
         deployments.keySet().removeAll(refuted);
-        Map<String, Table.Row<String>> others = new HashMap<>();
-        take(view.settings(), base.settings(), shared, others);
-        settings.putAll(
-                Maps.filterKeys(others, key -> !key.startsWith(History.MARK_AFTER) && !key.equals(Pruning.HORIZON)));
+        for (Fact<?, ?> fact : view.facts().kinds()) {
+            if (!NOT_TAKEN.contains(fact)) {
+                take(fact, view, shared);
+            }
+        }
+        raiseLevel(view.level());
+    }
+
+    private <K extends Comparable<K>, V> void take(Fact<K, V> fact, Catalog view, long shared) {
+        view.facts()
+                .table(fact)
+                .changedAlone(base.facts().table(fact), shared)
+                .forEach((key, row) -> set(fact, key, row.value()));
     }
 
     private <K extends Comparable<K>, V> void take(
@@ -80,7 +93,7 @@ public final class Edit {
     public void nameClusterAs(Catalog view) {
         List<String> ids = view.history().clusterIds();
         nameCluster(ids.getLast());
-        set(History.FORMER_IDS, String.join(" ", ids.subList(0, ids.size() - 1)));
+        set(Fact.FORMER_IDS, CLUSTER, ids.subList(0, ids.size() - 1));
     }
 
     public void put(Enrolment enrolment) {
@@ -107,16 +120,15 @@ public final class Edit {
     }
 
     public void put(RecentCall call) {
-        settings.put(call.key(), new Table.Row<>(version(), Codec.write(call).toStringUtf8()));
+        set(Fact.CALL, call.slot(), call);
     }
 
     public void setVersion(Subject subject, String next) {
-        settings.put(subject.key(), new Table.Row<>(version(), next));
+        set(subject.versions(), subject.key(), next);
     }
 
     public void put(RestoreMark mark) {
-        settings.put(RestoreMark.ID, new Table.Row<>(version(), mark.id()));
-        settings.put(RestoreMark.STAGE, new Table.Row<>(version(), mark.stage().name()));
+        set(Fact.RESTORE, CLUSTER, mark);
     }
 
     /** Unlike {@link #put(Deployment)}, it keeps nothing of the row before. */
@@ -124,7 +136,7 @@ public final class Edit {
         deployments.put(deployment.name(), new Table.Row<>(version(), deployment));
     }
 
-    /** Takes those of a backup's settings that are about neither its servers nor its history. */
+    /** Takes those of a backup's facts that are about neither its servers nor its history. */
     public void restoreSettings(Catalog backup) {
         ForgottenNames.restore(this, backup);
         if (!backup.balancing()) {
@@ -133,29 +145,33 @@ public final class Edit {
     }
 
     public void raiseLevel(int level) {
-        if (level > base.level()) {
-            set(Catalog.LEVEL, Integer.toString(level));
+        if (level > level()) {
+            set(Fact.LEVEL, CLUSTER, level);
         }
     }
 
+    private int level() {
+        return facts.getOr(Fact.LEVEL, CLUSTER, base.level());
+    }
+
     public void setBalancing(boolean on) {
-        set(Catalog.BALANCING, Boolean.toString(on));
+        set(Fact.BALANCING, CLUSTER, on);
     }
 
     public void setDemoted(String server, boolean demoted) {
         if (demoted != base.isDemoted(server)) {
-            set(Catalog.DEMOTED + server, Boolean.toString(demoted));
+            set(Fact.DEMOTED, server, demoted);
         }
     }
 
     /** See {@link History#awaits}. */
     public void noteHeard(String server) {
-        set(History.HEARD + server, Long.toString(version));
+        set(Fact.HEARD, server, version);
     }
 
     /** See {@link History#recoveredAt}. For the catalog, it also ends a stop. */
     public void noteRecovered(int shard) {
-        set(History.RECOVERED + shard, Long.toString(version));
+        set(Fact.RECOVERED, shard, version);
         if (shard == Shard.CATALOG) {
             stop("");
         }
@@ -164,42 +180,42 @@ public final class Edit {
     /** See {@link History#resumedAt}. */
     public void noteResumed(int shard, long recovery) {
         if (recovery > base.history().resumedAt(shard)) {
-            set(History.RESUMED + shard, Long.toString(recovery));
+            set(Fact.RESUMED, shard, recovery);
         }
     }
 
     /** See {@link History#knowsOf}. */
     public void noteRival(String otherClusterId) {
-        set(History.RIVAL + otherClusterId, Long.toString(version));
+        set(Fact.RIVAL, otherClusterId, version);
     }
 
     /** See {@link Catalog#whyStopped}. */
     public void stop(String reason) {
-        set(History.STOPPED, reason);
+        set(Fact.STOPPED, CLUSTER, reason);
     }
 
-    void set(String setting, String value) {
-        settings.put(setting, new Table.Row<>(version, value));
+    public <K extends Comparable<K>, V> void set(Fact<K, V> fact, K key, V value) {
+        facts = facts.with(fact, key, version, value);
     }
 
     public boolean isEmpty() {
         return servers.isEmpty()
                 && shards.isEmpty()
                 && deployments.isEmpty()
-                && settings.isEmpty()
+                && facts.isEmpty()
                 && definitions.isEmpty();
     }
 
     public CatalogMachine.Entry entry() {
         return new CatalogMachine.Entry(
                 new Catalog(
-                        Catalog.FORMAT,
+                        Catalog.formatAt(level()),
                         clusterId,
                         version(),
                         new Table<>(servers),
                         new Table<>(shards),
                         new Deployments(deployments),
-                        new Table<>(settings)),
+                        facts),
                 definitions);
     }
 }

@@ -1,12 +1,12 @@
 package dev.tidelock.cluster.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.Predicate.not;
 
-import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import dev.tidelock.cluster.ClusterException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,22 +14,26 @@ import java.util.stream.Stream;
 
 /**
  * The undeployed names whose clients' marks an operator has erased. Nothing would keep their old requests from firing again, so
- * a deploy under such a name must be asked for. The catalog's settings keep a short hash of each, in a fixed number of rows.
+ * a deploy under such a name must be asked for. The catalog keeps a short hash of each, in a fixed number of rows.
  */
 public final class ForgottenNames {
-    private static final String SETTING = "forgotten-";
+
     private static final int ROW_DIGITS = 2;
     private static final int DIGITS = 16;
 
     private ForgottenNames() {}
 
     public static void add(Edit edit, String name) {
-        edit.set(key(name), row(edit.base(), name) + entry(name));
+        edit.set(
+                Fact.FORGOTTEN,
+                key(name),
+                Stream.concat(row(edit.base(), name).stream(), Stream.of(entry(name)))
+                        .toList());
     }
 
     /** Refuses a forgotten name, unless it is to be reused. It then counts as forgotten no longer. */
     public static void admit(Edit edit, String name, boolean reuse) {
-        String row = row(edit.base(), name);
+        List<String> row = row(edit.base(), name);
         if (!row.contains(entry(name))) {
             return;
         }
@@ -39,35 +43,37 @@ public final class ForgottenNames {
                     "the clients of " + name
                             + " were forgotten, so their old requests could fire again; choose another name, or accept that with --reuse");
         }
-        edit.set(key(name), row.replace(entry(name), ""));
+        edit.set(
+                Fact.FORGOTTEN,
+                key(name),
+                row.stream().filter(not(entry(name)::equals)).toList());
     }
 
     /** Adds a backup's names to the cluster's own. One that runs in the backup counts as forgotten no longer. */
     static void restore(Edit edit, Catalog backup) {
         Map<String, Set<String>> rows = new HashMap<>();
-        Stream.of(edit.base(), backup)
-                .flatMap(catalog -> catalog.settings()
-                        .startingAt(SETTING)
-                        .takeWhile(row -> row.getKey().startsWith(SETTING)))
-                .forEach(row -> Splitter.fixedLength(entry("").length())
-                        .omitEmptyStrings()
-                        .split(row.getValue().value())
-                        .forEach(rows.computeIfAbsent(row.getKey(), _ -> new TreeSet<>())::add));
+        for (Catalog catalog : List.of(edit.base(), backup)) {
+            catalog.facts()
+                    .table(Fact.FORGOTTEN)
+                    .rows()
+                    .forEach((key, row) ->
+                            rows.computeIfAbsent(key, _ -> new TreeSet<>()).addAll(row.value()));
+        }
         backup.connectors()
                 .forEach(name -> rows.getOrDefault(key(name), new TreeSet<>()).remove(entry(name)));
-        rows.forEach((key, entries) -> edit.set(key, String.join("", entries)));
+        rows.forEach((key, entries) -> edit.set(Fact.FORGOTTEN, key, List.copyOf(entries)));
     }
 
-    private static String row(Catalog catalog, String name) {
-        return Strings.nullToEmpty(catalog.settings().get(key(name)));
+    private static List<String> row(Catalog catalog, String name) {
+        return catalog.facts().getOr(Fact.FORGOTTEN, key(name), List.of());
     }
 
     private static String key(String name) {
-        return SETTING + hash(name).substring(0, ROW_DIGITS);
+        return hash(name).substring(0, ROW_DIGITS);
     }
 
     private static String entry(String name) {
-        return hash(name).substring(ROW_DIGITS, DIGITS) + " ";
+        return hash(name).substring(ROW_DIGITS, DIGITS);
     }
 
     private static String hash(String name) {

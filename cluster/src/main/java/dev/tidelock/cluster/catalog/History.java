@@ -1,12 +1,12 @@
 package dev.tidelock.cluster.catalog;
 
-import com.google.common.base.Splitter;
+import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
+
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -16,40 +16,14 @@ import java.util.stream.Stream;
  * one backup therefore share no later version, and a version alone tells whether a view belongs to this one.
  */
 public final class History {
-    /** With a version, the setting that names the mark which followed it. */
-    static final String MARK_AFTER = "skipped-after-";
-
-    /** With a server's id, the setting that names the version at which it was first let in after the latest mark. */
-    static final String HEARD = "reported-";
-
-    /** With a shard's id, the setting that names the version at which an operator last had it go on. */
-    static final String RECOVERED = "recovered-";
-
-    /** With a shard's id, the setting that names the latest such version which the shard's log is known to have. */
-    static final String RESUMED = "resumed-";
-
-    /** The setting that says why the catalog is stopped, or is empty. */
-    static final String STOPPED = "stopped";
-
-    /** The setting with the ids that the cluster had before it was adopted, oldest first and with spaces between. */
-    static final String FORMER_IDS = "former-ids";
-
-    /** With the id of another cluster, the setting that says that it has stopped this catalog once. */
-    static final String RIVAL = "rival-";
-
     private final Catalog catalog;
 
     /** For each version that a mark followed, that mark. */
-    private final NavigableMap<Long, Long> marks = new TreeMap<>();
+    private final NavigableMap<Long, Long> marks;
 
     History(Catalog catalog) {
         this.catalog = catalog;
-        catalog.settings()
-                .startingAt(MARK_AFTER)
-                .takeWhile(row -> row.getKey().startsWith(MARK_AFTER))
-                .forEach(row -> marks.put(
-                        Long.parseLong(row.getKey().substring(MARK_AFTER.length())),
-                        Long.parseLong(row.getValue().value())));
+        marks = Maps.transformValues(catalog.facts().table(Fact.MARK_AFTER).rows(), Table.Row::value);
     }
 
     /** A delta can tell this too, of the version since which it was taken. */
@@ -65,7 +39,7 @@ public final class History {
      */
     public boolean hasGivenUp(String server, Catalog view) {
         long shared = lastSharedWith(view);
-        return number(HEARD + server) > shared
+        return version(Fact.HEARD, server) > shared
                 || (recoveredAt(Shard.CATALOG) > shared
                         && view.servers()
                                 .changedAlone(catalog.servers(), shared)
@@ -90,7 +64,7 @@ public final class History {
 
     /** Whether the server has yet to show, since the latest mark, that its view is of this history. */
     public boolean awaits(String server) {
-        return number(HEARD + server) < latestMark();
+        return version(Fact.HEARD, server) < latestMark();
     }
 
     /** Its version, or 0. */
@@ -100,31 +74,33 @@ public final class History {
 
     /** The version at which an operator last accepted what the shard may have lost, or 0. */
     public long recoveredAt(int shard) {
-        return number(RECOVERED + shard);
+        return version(Fact.RECOVERED, shard);
     }
 
     /** The latest {@link #recoveredAt} that the shard is known to have logged, or 0. */
     public long resumedAt(int shard) {
-        return number(RESUMED + shard);
+        return version(Fact.RESUMED, shard);
     }
 
     /** The version at which the cluster was last adopted or its catalog recovered, or 0. */
     public long forkedAt() {
-        return catalog.settings().stamp(FORMER_IDS);
+        return catalog.facts().table(Fact.FORMER_IDS).stamp(CLUSTER);
     }
 
     /** Every id that the cluster has had, oldest first. */
     public List<String> clusterIds() {
-        String former = Objects.requireNonNullElse(catalog.settings().get(FORMER_IDS), "");
-        return Splitter.on(' ').omitEmptyStrings().splitToList(former + " " + catalog.clusterId());
+        List<String> former = catalog.facts().getOr(Fact.FORMER_IDS, CLUSTER, List.of());
+        return Stream.concat(former.stream(), Stream.of(catalog.clusterId()))
+                .filter(id -> !id.isEmpty())
+                .toList();
     }
 
     /** Whether the cluster has had that id, or has been stopped for meeting a server with it. */
     public boolean knowsOf(String clusterId) {
-        return clusterIds().contains(clusterId) || number(RIVAL + clusterId) > 0;
+        return clusterIds().contains(clusterId) || version(Fact.RIVAL, clusterId) > 0;
     }
 
-    private long number(String setting) {
-        return Long.parseLong(Objects.requireNonNullElse(catalog.settings().get(setting), "0"));
+    private <K extends Comparable<K>> long version(Fact<K, Long> fact, K key) {
+        return catalog.facts().getOr(fact, key, 0L);
     }
 }

@@ -1,7 +1,8 @@
 package dev.tidelock.cluster.catalog;
 
+import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
+
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -14,8 +15,6 @@ public final class Pruning {
     /** So many of the latest stay at least, so that a late copy of an operator's call still meets its name's version. */
     static final int KEPT = 2 * RecentCall.KEPT;
 
-    static final String HORIZON = "pruned-through";
-
     private Pruning() {}
 
     /** Moves the horizon on once twice as many rows have gathered as are kept. */
@@ -26,13 +25,13 @@ public final class Pruning {
                     .mapToLong(deployments::stamp)
                     .sorted()
                     .toArray();
-            edit.set(HORIZON, Long.toString(stamps[stamps.length - KEPT - 1]));
+            edit.set(Fact.PRUNED_THROUGH, CLUSTER, stamps[stamps.length - KEPT - 1]);
         }
     }
 
     /** Of a delta, it is 0 unless the horizon has moved. */
     static long horizon(Catalog catalog) {
-        return Long.parseLong(Objects.requireNonNullElse(catalog.settings().get(HORIZON), "0"));
+        return catalog.facts().getOr(Fact.PRUNED_THROUGH, CLUSTER, 0L);
     }
 
     /** Deletes what lies between an earlier horizon and the catalog's own. A name's version goes with its row, or if it has none. */
@@ -42,15 +41,13 @@ public final class Pruning {
                 .filter(name -> catalog.deployments().stamp(name) <= horizon)
                 .toList();
         Deployments deployments = catalog.deployments().without(names);
-        String prefix = Subject.connector("").key();
-        Predicate<String> isOld = key -> catalog.settings().stamp(key) <= horizon;
-        Table<String, String> settings = catalog.settings()
-                .without(Stream.concat(
-                                names.stream().map(name -> prefix + name).filter(isOld),
-                                catalog.settings().keysAfter(earlierHorizon).takeWhile(isOld))
-                        .filter(key ->
-                                key.startsWith(prefix) && deployments.get(key.substring(prefix.length())) == null)
-                        .toList());
+        Table<String, String> versions = catalog.facts().table(Fact.CONNECTOR_VERSION);
+        Predicate<String> isOld = name -> versions.stamp(name) <= horizon;
+        List<String> unneeded = Stream.concat(
+                        names.stream().filter(isOld),
+                        versions.keysAfter(earlierHorizon).takeWhile(isOld))
+                .filter(name -> deployments.get(name) == null)
+                .toList();
         return new Catalog(
                 catalog.format(),
                 catalog.clusterId(),
@@ -58,6 +55,6 @@ public final class Pruning {
                 catalog.servers(),
                 catalog.shards(),
                 deployments,
-                settings);
+                catalog.facts().with(Fact.CONNECTOR_VERSION, versions.without(unneeded)));
     }
 }

@@ -2,13 +2,12 @@ package dev.tidelock.cluster.catalog;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.rpc.Codec;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the latest calls that asked the catalog for a change. They take turns in a fixed number of its settings.
+ * One of the latest calls that asked the catalog for a change. They take turns in a fixed number of its rows.
  *
  * @param number counts the calls, from 0
  * @param version of the catalog when it began
@@ -27,17 +26,13 @@ public record RecentCall(
         @Nullable Refusal refusal,
         @Nullable ByteString reply) {
     public static final int KEPT = 256;
-    private static final String PREFIX = "call.";
 
     /** What its caller was told. */
     public record Refusal(ClusterException.Kind kind, String message) {}
 
     /** The oldest first. */
     public static List<RecentCall> in(Catalog catalog) {
-        return catalog.settings()
-                .startingAt(PREFIX)
-                .takeWhile(row -> row.getKey().startsWith(PREFIX))
-                .map(row -> Codec.read(ByteString.copyFromUtf8(row.getValue().value()), RecentCall.class))
+        return catalog.facts().table(Fact.CALL).stream()
                 .sorted(Comparator.comparingLong(RecentCall::number))
                 .toList();
     }
@@ -54,7 +49,8 @@ public record RecentCall(
         return new RecentCall(number, version, id, subject, null, null, packed);
     }
 
-    String key() {
-        return PREFIX + number % KEPT;
+    /** The row that it takes. */
+    int slot() {
+        return (int) (number % KEPT);
     }
 }

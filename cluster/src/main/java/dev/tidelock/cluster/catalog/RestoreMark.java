@@ -1,9 +1,9 @@
 package dev.tidelock.cluster.catalog;
 
-import java.util.Objects;
+import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
 
 /**
- * How far the latest restore has got. It is a setting of the catalog, whose stamp fences the pieces of each stage.
+ * How far the latest restore has got. The stamp of its row in the catalog fences the pieces of each stage.
  *
  * <pre>
  * restore  (any) -> EMPTYING -> LOADING -> OVER
@@ -15,8 +15,7 @@ public record RestoreMark(String id, Stage stage) {
             + " If it was interrupted, run `tidelock restore` again, or give it up with `tidelock restore --abandon`";
     public static final String REPLACED = "this restore has been ended by another, or by `restore --abandon`";
 
-    static final String ID = "restore";
-    static final String STAGE = "restore-stage";
+    private static final RestoreMark NONE = new RestoreMark("", Stage.OVER);
 
     /** What is being done to the shards. */
     public enum Stage {
@@ -28,14 +27,11 @@ public record RestoreMark(String id, Stage stage) {
     }
 
     public static RestoreMark in(Catalog catalog) {
-        Table<String, String> settings = catalog.settings();
-        String stage = settings.get(STAGE);
-        return new RestoreMark(
-                Objects.requireNonNullElse(settings.get(ID), ""), stage == null ? Stage.OVER : Stage.valueOf(stage));
+        return catalog.facts().getOr(Fact.RESTORE, CLUSTER, NONE);
     }
 
     public static long stampIn(Catalog catalog) {
-        return catalog.settings().stamp(STAGE);
+        return catalog.facts().table(Fact.RESTORE).stamp(CLUSTER);
     }
 
     public static boolean isUnfinished(Catalog catalog) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -45,7 +46,7 @@ public final class Table<K extends Comparable<K>, V> {
 
     /** By rising key. */
     @JsonProperty
-    public Map<K, Row<V>> rows() {
+    public NavigableMap<K, Row<V>> rows() {
         return rows;
     }
 
@@ -63,11 +64,6 @@ public final class Table<K extends Comparable<K>, V> {
     /** The values, by rising key. */
     public Stream<V> stream() {
         return rows.values().stream().map(Row::value);
-    }
-
-    /** The rows from that key on, by rising key. */
-    Stream<Map.Entry<K, Row<V>>> startingAt(K key) {
-        return rows.tailMap(key).entrySet().stream();
     }
 
     /** The keys of the rows that were written after that version, by rising stamp. */

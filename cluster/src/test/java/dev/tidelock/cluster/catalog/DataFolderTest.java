@@ -39,7 +39,7 @@ class DataFolderTest {
     void anEarlierReleasesFolderOpensAndThenHasAFormatThatItRefuses(@TempDir Path directory) throws IOException {
         Catalog now = Catalogs.crowd(3);
         var old = new Catalog(
-                1, now.clusterId(), now.version(), now.servers(), now.shards(), now.deployments(), now.settings());
+                1, now.clusterId(), now.version(), now.servers(), now.shards(), now.deployments(), now.facts());
         Path file = directory.resolve("catalog.json.gz");
         Files.write(file, Codec.pack(Map.of("server", "s0", "catalog", old)).toByteArray());
 

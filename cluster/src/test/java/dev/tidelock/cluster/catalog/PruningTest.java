@@ -39,7 +39,7 @@ class PruningTest {
         assertThat(catalog.deployments().rows())
                 .hasSizeBetween(Pruning.KEPT, 2 * Pruning.KEPT + 3)
                 .containsKeys("used", "standing", "job-" + (JOBS - Pruning.KEPT));
-        assertThat(catalog.settings().rows()).hasSizeLessThan(2 * Pruning.KEPT + 4);
+        assertThat(catalog.facts().table(Fact.CONNECTOR_VERSION).rows()).hasSizeLessThan(2 * Pruning.KEPT + 4);
         assertThat(Subject.connector("standing").versionIn(catalog)).isEqualTo("first");
         for (Catalog view : views) {
             assertThat(view.merge(catalog.since(view.version()))).isEqualTo(catalog);

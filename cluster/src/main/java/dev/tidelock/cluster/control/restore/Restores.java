@@ -274,7 +274,7 @@ public final class Restores {
 
     /** Those of a backup of a cluster at that level. */
     public static Backup.Formats formatsAt(int level) {
-        return new Backup.Formats(Release.VERSION, Catalog.FORMAT, Format.VERSION + level - Levels.FIRST);
+        return new Backup.Formats(Release.VERSION, Catalog.formatAt(level), Format.VERSION + level - Levels.FIRST);
     }
 
     static void requireReadable(Backup.Formats formats, int level) {
