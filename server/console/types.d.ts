@@ -9,6 +9,7 @@ interface Status {
   shards: ShardStatus[];
   connectors: ConnectorStatus[];
   unconfirmed: boolean;
+  rest?: { connectors: number; after: string; problems: string[] };
 }
 
 interface ServerStatus {

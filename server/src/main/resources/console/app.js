@@ -17,6 +17,8 @@ let status;
 /** @type {View | undefined} */
 let view;
 let viewedConnector = chosenConnector();
+/** @type {ConnectorStatus[]} the connectors of later pages that are searched for, or open */
+let fetched = [];
 
 function render() {
   outage.render();
@@ -27,6 +29,8 @@ function render() {
   if (!status) {
     return;
   }
+  const firstPage = new Set(status.connectors.map((connector) => connector.name));
+  const known = [...status.connectors, ...fetched.filter((connector) => !firstPage.has(connector.name))];
   const opening = !view;
   if (!view) {
     const name = chosenConnector();
@@ -34,12 +38,14 @@ function render() {
     document.title = name === null ? "Tidelock" : `${name} · Tidelock`;
     find("view", HTMLElement).replaceChildren(view.element);
   }
-  view.update(status, document.body.classList.contains("stale"));
-  const matching = status.connectors
+  const shown = viewedConnector === null ? status : { ...status, connectors: known };
+  view.update(shown, document.body.classList.contains("stale"));
+  const matching = known
     .filter((connector) => connector.name.toLowerCase().includes(search.value.toLowerCase()))
     .sort((left, right) => byName(left.name, right.name));
   const links = firstRows("connectors", matching, LISTED_CONNECTORS, connectorLink);
-  show(find("connectors", HTMLElement), orNoMatch(links, search.value));
+  const more = status.rest && !search.value ? [make("p", "quiet", "Search to find the other connectors.")] : [];
+  show(find("connectors", HTMLElement), [...orNoMatch(links, search.value), ...more]);
   if (opening) document.querySelector("nav .chosen")?.scrollIntoView({ block: "nearest" });
 }
 
@@ -79,7 +85,25 @@ async function refresh() {
     document.body.classList.remove("stale");
     showHealth(health(status));
     render();
+    await fetchFromLaterPages();
   }
+}
+
+async function fetchFromLaterPages() {
+  const after = status?.rest?.after;
+  const wanted = () => [search.value && `*${search.value}*`, chosenConnector()].filter(Boolean);
+  const patterns = wanted();
+  /** @type {Status[]} */
+  const pages = after ? await Promise.all(patterns.map((match) => call("status", { match, after }))) : [];
+  if (patterns.join() === wanted().join() && (pages.length > 0 || fetched.length > 0)) {
+    fetched = [...new Map(pages.flatMap((page) => page.connectors).map((each) => [each.name, each])).values()];
+    render();
+  }
+}
+
+function choiceChanged() {
+  render();
+  fetchFromLaterPages().catch(failed);
 }
 
 /** @param {Error} error */
@@ -103,7 +127,7 @@ find("token-form", HTMLFormElement).addEventListener("submit", (event) => {
   signIn.close();
   refresh().catch(failed);
 });
-search.addEventListener("input", render);
+search.addEventListener("input", choiceChanged);
 addEventListener("hashchange", () => {
   if (viewedConnector !== chosenConnector()) {
     viewedConnector = chosenConnector();
@@ -111,7 +135,7 @@ addEventListener("hashchange", () => {
     view = undefined;
     shortenLists();
   }
-  render();
+  choiceChanged();
 });
 find("skip", HTMLButtonElement).addEventListener("click", () => find("view", HTMLElement).focus());
 outage.watch(() => (outage.silent ? render() : refresh().catch(failed)));

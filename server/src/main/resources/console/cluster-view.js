@@ -33,6 +33,9 @@ export function health(status) {
   if (troubled > 0) {
     return { level: "warn", text: `${counted(troubled, "connector")} with a problem` };
   }
+  if (status.rest?.problems.length) {
+    return { level: "warn", text: "A connector has a problem" };
+  }
   return { level: "good", text: `Healthy · ${counted(status.servers.length, "server")}` };
 }
 
@@ -79,9 +82,9 @@ function totals(status, old) {
     ),
     tile(figure(status.unavailable), `shards with no ${leader}`, status.unavailable > 0 ? "bad" : ""),
     tile(figure(status.underReplicated), "shards short of a copy", status.underReplicated > 0 ? "warn" : ""),
-    tile(figure(status.connectors.length), "connectors", ""),
+    tile(figure(status.connectors.length + (status.rest?.connectors ?? 0)), "connectors", ""),
     unknown === 0
-      ? tile(items, `${units} in buffers`, "")
+      ? tile(items, `${units} in buffers${status.rest ? ` of the first ${figure(status.connectors.length)}` : ""}`, "")
       : tile(
           items === "0" ? "Unknown" : `${items} or more`,
           `${units} in buffers: ${counted(unknown, "buffer")} did not answer`,
@@ -92,7 +95,7 @@ function totals(status, old) {
 
 /** @param {Status} status */
 function problems(status) {
-  const texts = status.connectors.flatMap((connector) => connector.problems);
+  const texts = [...status.connectors.flatMap((connector) => connector.problems), ...(status.rest?.problems ?? [])];
   return firstRows("problems", texts, LISTED_CONNECTORS, (text) => make("p", "problem warn", text));
 }
 
@@ -114,7 +117,8 @@ function failures(status) {
       const effect = make("span", stopped ? "tag bad" : "tag warn", stopped ? "no leader" : "runs, a copy short");
       return make("span", "row", keyed(name, link), effect);
     });
-    const heading = `${server.id} is down, which affects ${counted(affected.length, "connector")}`;
+    const least = status.rest ? "at least " : "";
+    const heading = `${server.id} is down, which affects ${least}${counted(affected.length, "connector")}`;
     return make("section", "card failure", make("h2", "", heading), make("div", "affected", ...links));
   });
 }

@@ -1,6 +1,7 @@
 package dev.tidelock.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.bench.Workload.Deployment;
@@ -87,7 +88,12 @@ final class Cluster {
     }
 
     Status status() {
-        return new Status(call("status", Map.of()));
+        JsonNode all = call("status", Map.of());
+        for (JsonNode page = all; page.has("rest"); ) {
+            page = call("status", Map.of("after", page.at("/rest/after").asText()));
+            all.<ArrayNode>withArray("connectors").addAll(page.<ArrayNode>withArray("connectors"));
+        }
+        return new Status(all);
     }
 
     /** Never replaces a different connector of the same name, which may hold somebody's items. Returns whether it is new. */

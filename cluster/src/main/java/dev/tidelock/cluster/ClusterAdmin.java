@@ -15,6 +15,7 @@ import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * What an operator can ask of any server. Requests and replies are records whose JSON form is the admin API. Every
@@ -42,11 +43,20 @@ public interface ClusterAdmin {
     /** Returns when the connector runs there. */
     Move.Reply move(Move request);
 
-    Status.Reply status(Status request);
+    default Status.Reply status(Status request) {
+        return status(request, _ -> true);
+    }
+
+    /** As if only the {@code visible} connectors were deployed. */
+    Status.Reply status(Status request, Predicate<String> visible);
 
     BackupAdmin backups();
 
-    Top.Reply top(Top request);
+    default Top.Reply top(Top request) {
+        return top(request, _ -> true);
+    }
+
+    Top.Reply top(Top request, Predicate<String> visible);
 
     Balance.Reply balance(Balance request);
 

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One server's part in the cluster: its copies of shards and of the catalog, and the engines that it leads. */
@@ -60,7 +61,7 @@ public interface Member extends Venue, AutoCloseable {
     boolean holdsCopies();
 
     /** The figures of this server alone, at most a second old. Never blocks. */
-    List<Reading> readings();
+    List<Reading> readings(Predicate<String> connectors);
 
     /**
      * Completes, with the reason, if this server should stop because it was removed from the cluster. Fails with an {@link

@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -272,8 +273,8 @@ final class RunningMember implements Member {
     }
 
     @Override
-    public List<Reading> readings() {
-        return gauges.readings();
+    public List<Reading> readings(Predicate<String> connectors) {
+        return gauges.readings(connectors);
     }
 
     @Override

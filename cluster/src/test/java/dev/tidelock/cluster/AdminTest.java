@@ -277,7 +277,7 @@ class AdminTest {
             assertThat(ended).succeedsWithin(TestCluster.PATIENCE);
             assertThat(term.submit(0, _ -> {})).isFalse();
             traffic.awaitProgress();
-            assertThat(member.readings())
+            assertThat(member.readings(_ -> true))
                     .filteredOn(reading -> reading.name().equals("engine_failures"))
                     .extracting(Reading::value)
                     .containsExactly(1.0);

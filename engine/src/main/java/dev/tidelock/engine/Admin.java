@@ -141,8 +141,22 @@ public interface Admin {
     /** Reports on every part as of now. The figures may run ahead of the log, and include no values. */
     List<PartReport> report();
 
-    /** Like {@link #report}, for those who poll. An idle part costs next to nothing, but may be 10 s late in showing a limit of the whole shard. */
-    List<PartReport> sample();
+    /** As {@link #report()}, on one part. */
+    Optional<PartReport> report(long deployment);
+
+    /**
+     * What has become of some parts since they were last sampled.
+     *
+     * @param gone the deployments that have no part here any more
+     * @param last whether it ends a sweep, after which the reports so far describe every part
+     */
+    record Sample(List<PartReport> parts, List<Long> gone, boolean last) {}
+
+    /**
+     * The next piece of a sweep over the parts that have changed, for the one caller who keeps their reports. A part where nothing
+     * happens costs next to nothing, but is late in showing a limit of the whole shard: by 10 s, or more among thousands.
+     */
+    Sample sample();
 
     /** Lists up to {@code limit} items of a cell, or of a buffer whose reading end is here, oldest first, once they are saved. */
     void items(long deployment, String buffer, int limit, Consumer<List<Value>> saved);
@@ -184,7 +198,7 @@ public interface Admin {
     List<BacklogUse> backlogUses();
 
     /**
-     * Sets the {@link StorageLimit}s of the parts that are here now, for this term.
+     * Sets the parts' {@link StorageLimit}s, for this term.
      *
      * @param bufferDiskBytes what any one buffer may keep in chunks
      * @param others by deployment, one use for each of its other parts; a part that is left out keeps what it has heard

@@ -23,6 +23,16 @@ public record PartReport(
         int inDoubt,
         long steps,
         List<EndReport> ends) {
+    /** Whether it holds no item and meets no limit, so that time alone changes nothing in this report. */
+    public boolean rests() {
+        return ends.stream()
+                .allMatch(end -> (end.kind().port() || end.kind() == End.Kind.CELL || end.waiting() == 0)
+                        && end.contents() == null
+                        && !end.overLimit()
+                        && end.storageLimit() == null
+                        && end.closedToNewClients() == null);
+    }
+
     /**
      * One end.
      *

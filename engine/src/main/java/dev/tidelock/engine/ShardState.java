@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public interface ShardState {
     long installs();
 
     List<StoredPart> parts();
+
+    /** For each connector whose {@link #parts} may have changed since the last call, all that it has now. The first call gives every connector. */
+    Map<String, List<StoredPart>> takeChangedParts();
 
     KnownRevisions knownRevisions();
 

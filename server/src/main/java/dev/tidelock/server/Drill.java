@@ -87,7 +87,7 @@ final class Drill {
     int run(BooleanSupplier mustStop) {
         long beganNanos = System.nanoTime();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var metrics = new Metrics(List::of, () -> true);
+        var metrics = new Metrics(_ -> List.of(), () -> true);
         try (var mockUp = new MockUp(network.loop(), self, NAME, Treo.compileText(NAME, TREO, Map.of()), PLACEMENT);
                 var door = GrpcServer.start(
                         address,

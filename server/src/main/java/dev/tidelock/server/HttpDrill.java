@@ -68,7 +68,7 @@ final class HttpDrill {
     int run(BooleanSupplier mustStop) {
         long beganNanos = System.nanoTime();
         int completed = 0;
-        var metrics = new Metrics(List::of, () -> true);
+        var metrics = new Metrics(_ -> List.of(), () -> true);
         try (var mockUp = new MockUp(network.loop(), self, NAME, CONNECTOR, List.of());
                 var door = listen(new Ports(mockUp, metrics), metrics)) {
             for (int round = 1; round <= ROUNDS && !mustStop.getAsBoolean(); round++) {

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +165,7 @@ final class StubMember implements Member, Directory {
     }
 
     @Override
-    public List<Reading> readings() {
+    public List<Reading> readings(Predicate<String> connectors) {
         return List.of();
     }
 

@@ -3,9 +3,11 @@ package dev.tidelock.cli.command;
 import com.google.common.collect.Streams;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Status.ConnectorStatus;
 import dev.tidelock.cluster.api.Status.ShardStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Parameters;
             "",
             "  tidelock status",
             "  tidelock status queue",
+            "  tidelock status --match 'orders-*'",
             "  tidelock status --check --json"
         })
 final class StatusCommand implements Callable<Integer> {
@@ -31,6 +34,16 @@ final class StatusCommand implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "CONNECTOR", description = "Show this connector's fragments and buffers.")
     @Nullable
     String connector;
+
+    @Option(
+            names = "--match",
+            paramLabel = "PATTERN",
+            description = "List only the connectors with such names; * is a wildcard.")
+    @Nullable
+    String match;
+
+    @Option(names = "--all", description = "List every connector, and not only the first " + Pages.SIZE + ".")
+    boolean allPages;
 
     @Option(names = "--shards", description = "List every shard, not only those that wait for something.")
     boolean allShards;
@@ -49,10 +62,35 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Status.Reply status = cluster.call("status", new Status(connector), Status.Reply.class);
+        if (connector != null && match != null) {
+            throw Failure.badInput("give either a connector or --match");
+        }
+        Status.Reply status = ask();
         Output.noteIfUnconfirmed(status.unconfirmed());
         output.report(status, () -> print(status));
         return check && !(healthy(status) && problems(status).isEmpty()) ? Failure.REFUSED : 0;
+    }
+
+    private Status.Reply ask() {
+        Status.Reply first = cluster.call("status", new Status(connector, match, null), Status.Reply.class);
+        List<ConnectorStatus> connectors = new ArrayList<>(first.connectors());
+        Status.Rest rest = first.rest();
+        while (allPages && rest != null) {
+            Status.Reply next = cluster.call("status", new Status(null, match, rest.after()), Status.Reply.class);
+            connectors.addAll(next.connectors());
+            rest = next.rest();
+        }
+        return new Status.Reply(
+                first.answeredBy(),
+                first.level(),
+                first.servers(),
+                first.underReplicated(),
+                first.unavailable(),
+                first.catalog(),
+                first.shards(),
+                connectors,
+                first.unconfirmed(),
+                rest);
     }
 
     private static boolean healthy(Status.Reply status) {
@@ -64,7 +102,8 @@ final class StatusCommand implements Callable<Integer> {
                         bugsMet(status).stream(),
                         slowServers(status).stream(),
                         failedRenewals(status).stream(),
-                        status.connectors().stream().flatMap(connector -> connector.problems().stream()))
+                        status.connectors().stream().flatMap(connector -> connector.problems().stream()),
+                        Stream.ofNullable(status.rest()).flatMap(rest -> rest.problems().stream()))
                 .toList();
     }
 
@@ -149,6 +188,10 @@ final class StatusCommand implements Callable<Integer> {
             shard.waitingFor()
         });
         Output.table("CONNECTOR,STATE,PORTS,FRAGMENTS,BUFFERED,SERVERS", status.connectors(), StatusCommand::summary);
+        if (status.rest() != null) {
+            Output.line("And %s, which --all lists, and --match chooses among."
+                    .formatted(Output.count(status.rest().connectors(), "more connector")));
+        }
         if (connector != null) {
             status.connectors().forEach(StatusCommand::printParts);
         }

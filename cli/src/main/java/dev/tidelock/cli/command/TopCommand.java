@@ -1,12 +1,14 @@
 package dev.tidelock.cli.command;
 
 import dev.tidelock.cli.Failure;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.Console;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +42,19 @@ final class TopCommand implements Runnable {
     @Option(names = "--rows", paramLabel = "N", description = "The most rows in a table. Default: 12")
     int rows = 12;
 
+    @Option(
+            names = "--match",
+            paramLabel = "PATTERN",
+            description = "Rank only the connectors with such names; * is a wildcard.")
+    @Nullable
+    String match;
+
+    @Option(
+            names = "--skip",
+            paramLabel = "N",
+            description = "Leave out the N busiest. A report has at most " + Pages.SIZE + " connectors.")
+    int skip;
+
     @Option(names = "--once", description = "Report once, even on a terminal.")
     boolean once;
 
@@ -56,7 +71,7 @@ final class TopCommand implements Runnable {
         }
         boolean live = !once && !output.json && onTerminal();
         while (true) {
-            Top.Reply top = cluster.call("top", new Top(), Top.Reply.class);
+            Top.Reply top = cluster.call("top", new Top(match, skip), Top.Reply.class);
             System.out.print(live ? CLEAR_SCREEN : "");
             output.report(top, () -> print(top));
             if (!live) {
@@ -73,14 +88,16 @@ final class TopCommand implements Runnable {
     }
 
     private void print(Top.Reply top) {
+        Top.Rest rest = Objects.requireNonNullElse(top.rest(), new Top.Rest(0, 0));
         Output.line("%s%,.0f puts a second, on %s and %s. The balancer is %s."
                 .formatted(
                         top.connectors().stream().allMatch(Top.ConnectorLoad::complete) ? "" : "At least ",
                         top.connectors().stream()
-                                .flatMap(connector -> Stream.ofNullable(connector.putsPerSecond()))
-                                .mapToDouble(Double::doubleValue)
-                                .sum(),
-                        Output.count(top.connectors().size(), "connector"),
+                                        .flatMap(connector -> Stream.ofNullable(connector.putsPerSecond()))
+                                        .mapToDouble(Double::doubleValue)
+                                        .sum()
+                                + rest.putsPerSecond(),
+                        Output.count(top.connectors().size() + rest.connectors(), "connector"),
                         Output.count(top.servers().size(), "server"),
                         top.balancing() ? "on" : "off"));
         Output.table(

@@ -13,6 +13,7 @@ import dev.tidelock.cluster.api.Describe;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,7 +213,7 @@ public final class AdminDispatcher implements ClusterAdmin {
         if (!catalog.isDemoted(server)) {
             return List.of();
         }
-        Census census = Census.take(catalog, calls, List.of(server), false);
+        Census census = Census.take(catalog, calls, List.of(server));
         return census.catalog().shards().stream()
                 .filter(shard -> census.leader(shard.id()).isPresent())
                 .map(shard -> Shard.label(shard.id()))
@@ -244,26 +246,19 @@ public final class AdminDispatcher implements ClusterAdmin {
     }
 
     @Override
-    public Status.Reply status(Status request) {
+    public Status.Reply status(Status request, Predicate<String> visible) {
         Look look = quarantine
                 .catalog()
                 .map(stored -> new Look(stored, true))
                 .orElseGet(() -> request.connector() == null ? look() : lookFor(request.connector()));
         Catalog catalog = look.catalog();
-        List<Deployment> deployments = request.connector() == null
-                ? catalog.deployments().stream()
-                        .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
-                        .toList()
-                : List.of(catalog.requireDeployed(request.connector()));
+        StatusPage page = StatusPage.of(catalog, request, visible);
         return MemoryPlan.ofServer()
                 .work
-                .run(
-                        WorkPool.Task.STATUS,
-                        Footprint.toSurvey(catalog),
-                        () -> status(look, deployments, request.connector() != null));
+                .run(WorkPool.Task.STATUS, Footprint.toSurvey(page.surveyed()), () -> status(look, page));
     }
 
-    private Status.Reply status(Look look, List<Deployment> deployments, boolean inDetail) {
+    private Status.Reply status(Look look, StatusPage page) {
         Catalog catalog = look.catalog();
         List<String> servers = Stream.concat(
                         catalog.members().stream()
@@ -271,12 +266,12 @@ public final class AdminDispatcher implements ClusterAdmin {
                         catalog.copies(Shard.CATALOG).stream())
                 .distinct()
                 .toList();
-        boolean withFills = !deployments.isEmpty();
+
         String agent = servers.size() > MAX_ASKED_DIRECTLY ? leaders.leader(Shard.CATALOG) : null;
         Census census = agent == null
-                ? Census.take(catalog, calls, servers, withFills)
-                : Census.takeThrough(agent, catalog, calls, servers, withFills);
-        return census.status(self, deployments, inDetail, look.unconfirmed());
+                ? Census.take(catalog, calls, servers, page.question())
+                : Census.takeThrough(agent, catalog, calls, servers, page.question());
+        return census.status(self, page, look.unconfirmed());
     }
 
     @Override
@@ -285,14 +280,32 @@ public final class AdminDispatcher implements ClusterAdmin {
     }
 
     @Override
-    public Top.Reply top(Top request) {
+    public Top.Reply top(Top request, Predicate<String> visible) {
+        if (request.skip() < 0) {
+            throw new ClusterException(ClusterException.Kind.BAD_REQUEST, "'skip' must not be negative");
+        }
         Catalog catalog = fresh();
+        Predicate<String> wanted = visible.and(Pages.matching(request.match()));
+        Ranking.Measurements measured;
         try {
-            return leaderCalls.call(Shard.CATALOG, Controller.TOP, request, TOP_PATIENCE);
+            if (catalog.level() < Pages.LEVEL) {
+                Top.Reply all = leaderCalls.call(Shard.CATALOG, Controller.TOP, new Top(), TOP_PATIENCE);
+                return new Top.Reply(
+                        all.connectors().stream()
+                                .filter(load -> wanted.test(load.name()))
+                                .skip(request.skip())
+                                .toList(),
+                        all.servers(),
+                        all.balancing(),
+                        all.moves(),
+                        null);
+            }
+            measured = leaderCalls.call(Shard.CATALOG, Controller.MEASURE, true, TOP_PATIENCE);
         } catch (ClusterException e) {
             // The load can be seen without the catalog's leader. Only the balancer's view of it cannot.
-            return Ranking.take(calls, catalog, Ranking.Opinion.NONE);
+            measured = Ranking.Measurements.take(calls, catalog, Ranking.Opinion.NONE);
         }
+        return new Ranking(view.get(), measured).page(wanted, request.skip(), Pages.SIZE);
     }
 
     @Override

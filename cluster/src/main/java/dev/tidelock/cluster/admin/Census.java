@@ -42,7 +42,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster at one moment, from asking the servers themselves. It needs no leader, not even the catalog's. */
 final class Census {
-    private record Poll(Collection<String> servers, boolean withFills) {}
+    /** What to ask beside the copies. With a {@code page}, the fills of only those deployments are wanted. */
+    record Question(boolean withFills, Queries.@Nullable Page page) {
+        static final Question NONE = new Question(false, null);
+    }
+
+    private record Poll(Collection<String> servers, boolean withFills, Queries.@Nullable Page page) {
+        Poll(Collection<String> servers, Question question) {
+            this(servers, question.withFills(), question.page());
+        }
+    }
+
+    private static final int MOST_LATER_PROBLEMS = 100;
 
     private record Surveys(Map<String, Queries.Survey> byServer) {}
 
@@ -82,30 +93,39 @@ final class Census {
         calls.serve(POLL, poll -> new Surveys(ask(calls, poll)));
     }
 
-    static Census take(Catalog catalog, Calls calls, Collection<String> servers, boolean withFills) {
-        return new Census(catalog, ask(calls, new Poll(servers, withFills)));
+    static Census take(Catalog catalog, Calls calls, Collection<String> servers) {
+        return take(catalog, calls, servers, Question.NONE);
+    }
+
+    static Census take(Catalog catalog, Calls calls, Collection<String> servers, Question question) {
+        return new Census(catalog, ask(calls, new Poll(servers, question)));
     }
 
     /** Has another server do the asking, unless it fails to. */
     static Census takeThrough(
-            String agent, Catalog catalog, Calls calls, Collection<String> servers, boolean withFills) {
+            String agent, Catalog catalog, Calls calls, Collection<String> servers, Question question) {
         try {
             return new Census(
                     catalog,
                     calls.call(
                                     agent,
                                     POLL,
-                                    new Poll(servers, withFills),
+                                    new Poll(servers, question),
                                     timeout(servers).multipliedBy(2))
                             .byServer());
         } catch (ClusterException e) {
-            return take(catalog, calls, servers, withFills);
+            return take(catalog, calls, servers, question);
         }
     }
 
     private static Map<String, Queries.Survey> ask(Calls calls, Poll poll) {
         Duration timeout = timeout(poll.servers());
-        return calls.answers(poll.servers(), server -> calls.call(server, Queries.SURVEY, poll.withFills(), timeout));
+        Queries.Page page = poll.page();
+        return calls.answers(
+                poll.servers(),
+                server -> page == null
+                        ? calls.call(server, Queries.SURVEY, poll.withFills(), timeout)
+                        : calls.call(server, Queries.SURVEY_PAGE, page, timeout));
     }
 
     /** Only a silent server makes it wait this long. The rest is for dialling many servers for the first time. */
@@ -113,7 +133,7 @@ final class Census {
         return Duration.ofMillis(1000 + 4L * servers.size());
     }
 
-    Status.Reply status(String self, List<Deployment> deployments, boolean everyFragment, boolean unconfirmed) {
+    Status.Reply status(String self, StatusPage page, boolean unconfirmed) {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
@@ -140,10 +160,32 @@ final class Census {
                 catalog.dataShards().stream()
                         .map(shard -> shards.get(shard.id()))
                         .toList(),
-                deployments.stream()
-                        .map(deployment -> status(deployment, everyFragment))
+                page.rows().stream()
+                        .map(deployment -> status(deployment, page.inDetail()))
                         .toList(),
-                unconfirmed);
+                unconfirmed,
+                page.later() == 0
+                        ? null
+                        : new Status.Rest(page.later(), page.rows().getLast().name(), laterProblems(page)));
+    }
+
+    /** The servers have also told of their troubled parts, whichever page those are on. */
+    private List<String> laterProblems(StatusPage page) {
+        Stream<Deployment> troubled = Stream.of(asleep.keySet(), fullPorts.keySet(), fills.deployments())
+                .flatMap(Set::stream)
+                .distinct()
+                .sorted()
+                .flatMap(id -> Stream.ofNullable(catalog.deployments().withLayout(id)));
+        Stream<Deployment> displaced = catalog.dataShards().stream()
+                .filter(shard -> Problems.isOutsideSite(catalog, shard))
+                .flatMap(shard -> catalog.deployments().on(shard.id()))
+                .filter(row -> Problems.outsideSite(catalog, row).findAny().isPresent());
+        return Stream.concat(troubled, displaced)
+                .filter(row -> page.isLater(row.name()))
+                .flatMap(row -> status(row, false).problems().stream())
+                .distinct()
+                .limit(MOST_LATER_PROBLEMS)
+                .toList();
     }
 
     Catalog catalog() {

@@ -7,6 +7,8 @@ import dev.tidelock.cluster.shard.query.Queries.Fill;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,10 @@ final class Fills {
 
     void add(Fill fill) {
         sides.put(new Side(fill.deployment(), fill.buffer(), fill.writing()), fill);
+    }
+
+    Set<Long> deployments() {
+        return sides.keySet().stream().map(Side::deployment).collect(Collectors.toSet());
     }
 
     List<BufferBacklog> backlogs(Layout layout) {

@@ -107,7 +107,7 @@ final class Inquiry {
 
     /** An engine does not know that its shard can commit nothing. */
     private List<Why.Cause> gatherings() {
-        Census census = Census.take(catalog, calls, serversOf(answered), false);
+        Census census = Census.take(catalog, calls, serversOf(answered));
         return answered.stream()
                 .flatMap(shard -> census.awaitedGatherers(shard).stream()
                         .map(server -> new Why.Cause(
@@ -182,7 +182,7 @@ final class Inquiry {
                 .filter(cause -> cause.kind() == Explanation.Kind.UNREACHABLE)
                 .map(Explanation.Cause::shard)
                 .collect(Collectors.toSet());
-        Census census = Census.take(catalog, calls, serversOf(unreachable), false);
+        Census census = Census.take(catalog, calls, serversOf(unreachable));
         Set<Integer> owners = Streams.concat(
                         layout.buffers().stream()
                                 .flatMap(buffer -> Stream.of(

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.admin;
 
+import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -36,9 +37,7 @@ final class Problems {
         return deployment.layout().parts().stream()
                 .filter(part -> part.ties() != null && part.ties().site())
                 .flatMap(part -> Stream.ofNullable(catalog.shards().get(part.shard())))
-                .flatMap(shard -> meantForSite(shard).stream()
-                        .flatMap(server -> Stream.ofNullable(catalog.server(server)))
-                        .filter(server -> !server.site().equals(shard.site()))
+                .flatMap(shard -> outsiders(catalog, shard)
                         .map(server ->
                                 "%s is placed at site %s, but is on %s at site %s; add a server at %s, or deploy it with another site"
                                         .formatted(
@@ -50,7 +49,15 @@ final class Problems {
                 .distinct();
     }
 
-    private static List<String> meantForSite(Shard shard) {
-        return shard.siteDurable() ? shard.copies() : List.of(shard.preferred());
+    /** Whether a part on it that is placed at its site would have that problem. */
+    static boolean isOutsideSite(Catalog catalog, Shard shard) {
+        return outsiders(catalog, shard).findAny().isPresent();
+    }
+
+    private static Stream<Server> outsiders(Catalog catalog, Shard shard) {
+        List<String> meantForSite = shard.siteDurable() ? shard.copies() : List.of(shard.preferred());
+        return meantForSite.stream()
+                .flatMap(server -> Stream.ofNullable(catalog.server(server)))
+                .filter(server -> !server.site().equals(shard.site()));
     }
 }

@@ -87,7 +87,7 @@ final class Recovery {
     private Census census() {
         Set<String> heard = follower.fetchFrom(view.get().memberIds(), Duration.ofSeconds(3));
         Catalog catalog = view.get();
-        Census census = Census.take(catalog, calls, catalog.memberIds(), false);
+        Census census = Census.take(catalog, calls, catalog.memberIds());
         for (String server : catalog.memberIds()) {
             if (heard.contains(server) && !census.answered(server)) {
                 throw Waiting.unavailable("server " + server + " answered just now, and then did not");
@@ -186,12 +186,12 @@ final class Recovery {
 
     private List<Integer> unlistedShards() {
         Catalog catalog = view.get();
-        return Census.take(catalog, calls, catalog.memberIds(), false).unlistedShards();
+        return Census.take(catalog, calls, catalog.memberIds()).unlistedShards();
     }
 
     private void awaitCopy(int shard, String server) {
         Deadline deadline = Deadline.after(PATIENCE);
-        while (Census.take(view.get(), calls, List.of(server), false).copies(shard).values().stream()
+        while (Census.take(view.get(), calls, List.of(server)).copies(shard).values().stream()
                 .noneMatch(copy -> copy.stop() != null || copy.leading())) {
             if (deadline.passed()) {
                 throw Waiting.unavailable("server " + server + " has yet to start its copy of " + Shard.label(shard));

@@ -4,8 +4,20 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Asks how the cluster is, with every connector or only the one named. */
-public record Status(@Nullable String connector) {
+/**
+ * Asks how the cluster is, with the one connector that is named, or else a {@linkplain Pages#SIZE page} of them, in the order of their names.
+ *
+ * @param match only the connectors whose names match this pattern
+ * @param after only those whose names follow this one
+ */
+public record Status(
+        @Nullable String connector,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String match,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String after) {
+    public Status(@Nullable String connector) {
+        this(connector, null, null);
+    }
+
     /**
      * The cluster as the asked server can see it. The counts include the catalog.
      *
@@ -15,6 +27,7 @@ public record Status(@Nullable String connector) {
      * @param unavailable shards that can commit nothing
      * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
      *     changed or undeployed without its knowing
+     * @param rest null on the last page
      */
     public record Reply(
             String answeredBy,
@@ -25,7 +38,18 @@ public record Status(@Nullable String connector) {
             ShardStatus catalog,
             List<ShardStatus> shards,
             List<ConnectorStatus> connectors,
-            boolean unconfirmed) {}
+            boolean unconfirmed,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Rest rest) {}
+
+    /**
+     * The connectors on the later pages.
+     *
+     * @param after what asks for the next page
+     * @param problems some of theirs, if they have any
+     */
+    public record Rest(int connectors, String after, List<String> problems) {}
 
     /**
      * One server.

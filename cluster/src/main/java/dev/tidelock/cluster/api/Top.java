@@ -1,12 +1,24 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Asks where the load is. Rates are over the last few seconds. */
-public record Top() {
+/**
+ * Asks where the load is. Rates are over the last few seconds.
+ *
+ * @param match only the connectors whose names match this pattern
+ * @param skip leaves out so many of the busiest
+ */
+public record Top(
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String match,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int skip) {
+    public Top() {
+        this(null, 0);
+    }
+
     /** What is not known comes last. */
     public static <T, F extends Comparable<F>> Comparator<T> greatestFirst(Function<T, @Nullable F> figure) {
         return Comparator.comparing(figure, Comparator.nullsLast(Comparator.reverseOrder()));
@@ -17,9 +29,19 @@ public record Top() {
      *
      * @param balancing whether the balancer is on
      * @param moves the balancer's latest, newest first; a new leader of the catalog starts the list afresh
+     * @param rest null unless there are more connectors than a {@linkplain Pages#SIZE page} holds
      */
     public record Reply(
-            List<ConnectorLoad> connectors, List<ServerLoad> servers, boolean balancing, List<Move> moves) {}
+            List<ConnectorLoad> connectors,
+            List<ServerLoad> servers,
+            boolean balancing,
+            List<Move> moves,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Rest rest) {}
+
+    /** The connectors that are no busier than the last one listed. */
+    public record Rest(int connectors, double putsPerSecond) {}
 
     /**
      * One connector. Buffers that hold only its own tokens are left out. The figures are null if none of its servers

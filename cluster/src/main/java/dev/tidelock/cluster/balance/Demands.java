@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.balance;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.tidelock.cluster.balance.LoadSnapshot.Demand;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What each part asks for, smoothed over its last measurements. It remembers a part through a move or a failover. */
 final class Demands {
@@ -35,7 +38,7 @@ final class Demands {
 
     /** {@code disturbed} connectors are moving, or catching up after that, so their rates mean nothing. */
     void note(Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed, double seconds) {
-        demands.keySet().removeIf(part -> catalog.deployments().withLayout(part.deployment()) == null);
+        forgetIdle(catalog, loads, disturbed);
         for (ServerLoad load : loads) {
             double firing = firing(load);
             double running = running(load.usage());
@@ -66,6 +69,23 @@ final class Demands {
                 }
             }
         }
+    }
+
+    /** A part that an abridged list leaves out has had no traffic for longer than a change is smoothed over. */
+    private void forgetIdle(Catalog catalog, Collection<ServerLoad> loads, Set<String> disturbed) {
+        Set<Integer> abridged =
+                loads.stream().flatMap(load -> load.abridged().stream()).collect(Collectors.toSet());
+        SetMultimap<Integer, Long> listed = HashMultimap.create();
+        loads.forEach(load -> load.parts().forEach(part -> listed.put(part.shard(), part.deployment())));
+        demands.keySet().removeIf(name -> {
+            Deployment row = catalog.deployments().withLayout(name.deployment());
+            return row == null
+                    || (!disturbed.contains(row.name())
+                            && row.layout().parts().stream()
+                                    .anyMatch(part -> part.origin() == name.origin()
+                                            && abridged.contains(part.shard())
+                                            && !listed.containsEntry(part.shard(), name.deployment())));
+        });
     }
 
     private static Demand smoothed(Demand known, Demand measured, double seconds) {

@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Weighs each machine's work, and keeps the weights right while changes are tried out. A machine's <i>strain</i> is its
@@ -104,8 +106,12 @@ final class MachineLoads {
         this.loadSnapshot = loadSnapshot;
         Catalog catalog = loadSnapshot.catalog();
         catalog.dataShards().forEach(this::addGroup);
-        catalog.deployments().stream()
-                .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
+        // A connector that asks for nothing costs nothing, wherever it runs.
+        loadSnapshot.demands().keySet().stream()
+                .map(PartName::deployment)
+                .distinct()
+                .flatMap(id -> Stream.ofNullable(catalog.deployments().withLayout(id)))
+                .sorted(Comparator.comparing(Deployment::name))
                 .forEach(this::addPieces);
         groups.values().forEach(group -> chargeGroup(group, 1));
         machines().forEach(machine -> charge(machine, loadSnapshot.corrections().getOrDefault(machine.name, 0.0)));

@@ -316,8 +316,8 @@ final class Planner {
         }
         return targets.stream()
                 .filter(to -> Mobility.allows(loadSnapshot.catalog(), piece.deployment.layout(), piece.place, to.shard)
-                        && (to.shard.lentTo() == null || !Leads.isTied(piece))
-                        && (!Leads.isHub(piece) || to.shard.site().equals(piece.group.shard.site())))
+                        && (to.shard.lentTo() == null || !Leads.isTied(piece.place))
+                        && (!Leads.isHub(piece.place) || to.shard.site().equals(piece.group.shard.site())))
                 .toList();
     }
 

@@ -85,10 +85,10 @@ public final class Footprint {
         return LISTED_BYTES * elements + layout.size().contentBytes();
     }
 
-    /** For an answer that has the servers count the items of every buffer. */
-    public static long toSurvey(Catalog catalog) {
+    /** For an answer that has the servers count the items of these connectors' buffers. */
+    public static long toSurvey(List<Deployment> rows) {
         return COUNTED_BUFFER_BYTES
-                * catalog.deployments().stream()
+                * rows.stream()
                         .mapToLong(deployment -> deployment.layout().buffers().size())
                         .sum();
     }

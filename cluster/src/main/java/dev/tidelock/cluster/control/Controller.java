@@ -37,6 +37,7 @@ import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Changes;
 import dev.tidelock.cluster.control.term.Rollbacks;
 import dev.tidelock.cluster.control.term.Roster;
+import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.memory.WorkPool;
 import dev.tidelock.cluster.rpc.Calls;
@@ -102,7 +103,14 @@ public final class Controller implements Copy.CatalogDuty {
             new Method<>("dead-drop", Dead.Choice.class, Dead.Outcome.class);
     public static final Method<Purge, Purge.Reply> PURGE = new Method<>("purge", Purge.class, Purge.Reply.class);
     public static final Method<Move, Move.Reply> MOVE = new Method<>("move", Move.class, Move.Reply.class);
+
+    /** Every connector's load, as release 0.5.0 asks for it and gives it. */
     public static final Method<Top, Top.Reply> TOP = new Method<>("top", Top.class, Top.Reply.class);
+
+    /** From level 3 on, the server that was asked makes the ranking. */
+    public static final Method<Boolean, Ranking.Measurements> MEASURE =
+            new Method<>("measure", Boolean.class, Ranking.Measurements.class);
+
     public static final Method<Balance, Balance.Reply> BALANCE =
             new Method<>("balancer", Balance.class, Balance.Reply.class);
 
@@ -240,7 +248,12 @@ public final class Controller implements Copy.CatalogDuty {
                 Restores.ABANDON,
                 _ -> Subject.RESTORE,
                 (term, _, attempt) -> term.restores().abandon(attempt));
-        serve(TOP, (term, _) -> term.balancing().top());
+        serve(MEASURE, (term, _) -> term.balancing().measure());
+        serve(
+                TOP,
+                (term, _) -> new Ranking(
+                                term.writer().committed(), term.balancing().measure())
+                        .page(_ -> true, 0, Integer.MAX_VALUE));
         serveChange(
                 BALANCE,
                 request -> request.on() == null ? null : Subject.BALANCER,

@@ -1,6 +1,6 @@
 package dev.tidelock.cluster.load;
 
-import dev.tidelock.cluster.Leadership;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
@@ -9,21 +9,26 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
+import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.cluster.shard.host.Tally;
+import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.engine.PartReport;
-import dev.tidelock.net.environment.Threads;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Measures this server's load. It does so only when asked, and steps never wait for it. */
 public final class Meter {
@@ -33,15 +38,28 @@ public final class Meter {
     /** A server that runs less than this is not watched for stalls. */
     private static final double BUSY_CORES = 0.05;
 
-    /** Rates are to be taken over {@code spanMillis}. The round trips are from the asked server's site to the others. */
-    private record Request(long spanMillis, String site, Map<String, Long> nanosBySite) {}
+    /** Which parts an answer lists. The others are idle, and may be a hundred thousand. */
+    public enum Scope {
+        /** Those through which anything has flowed in the last few seconds. */
+        FLOWING,
+        /** Those, and the ones that hold items. */
+        FLOWING_OR_HOLDING
+    }
+
+    /**
+     * Rates are to be taken over {@code spanMillis}. The round trips are from the asked server's site to the others.
+     *
+     * @param scope null from release 0.5.0, which wants every part
+     */
+    private record Request(
+            long spanMillis,
+            String site,
+            Map<String, Long> nanosBySite,
+            @Nullable Scope scope) {}
 
     private static final Method<Request, ServerLoad> LOAD = new Method<>("load", Request.class, ServerLoad.class);
 
-    /** A shard's parts by deployment. */
-    private record Counts(Map<Long, PartCounts> parts) {}
-
-    private record Led(Leadership term, Recent<Counts> counts) {}
+    private record Led(EngineHost term, Recent<PartSample> samples) {}
 
     private final ClientLocator clientLocator;
     private final BooleanSupplier demoted;
@@ -70,12 +88,12 @@ public final class Meter {
 
     /** Asks every server that holds a copy of a data shard, and leaves out those that do not answer promptly. */
     public static Map<String, ServerLoad> survey(
-            Calls calls, Catalog catalog, Duration span, Map<String, Map<String, Long>> roundTripNanos) {
+            Calls calls, Catalog catalog, Duration span, Scope scope, Map<String, Map<String, Long>> roundTripNanos) {
         Set<String> holders = holders(catalog);
         Duration timeout = Duration.ofMillis(1200L + holders.size());
         return calls.answers(holders, server -> {
             String site = catalog.requireServer(server).server().site();
-            Request request = new Request(span.toMillis(), site, roundTripNanos.getOrDefault(site, Map.of()));
+            Request request = new Request(span.toMillis(), site, roundTripNanos.getOrDefault(site, Map.of()), scope);
             return calls.call(server, LOAD, request, timeout);
         });
     }
@@ -101,8 +119,31 @@ public final class Meter {
         }
         List<PartLoad> parts = new ArrayList<>();
         Map<ClientLocator.Seat, String> sites = clientLocator.sites(request.site(), request.nanosBySite());
-        led.forEach((shard, lead) -> addParts(parts, shard, lead.counts(), span, sites));
-        return new ServerLoad(used, Set.copyOf(led.keySet()), parts, demoted.getAsBoolean());
+        Set<Integer> abridged = new HashSet<>();
+        led.forEach((shard, lead) -> {
+            Recent.At<PartSample> latest = lead.samples().latest(EngineHost.nowNanos());
+            if (latest == null) {
+                return;
+            }
+            Recent.At<PartSample> earliest = lead.samples().earliest(latest);
+            if (request.scope() != null && earliest != null) {
+                abridged.add(shard);
+            }
+            for (PartReport part :
+                    within(request.scope(), earliest == null ? null : earliest.totals(), latest.totals())) {
+                Deployment row = view.get().deployments().withLayout(part.deployment());
+                if (row != null && row.name().equals(part.connector())) {
+                    parts.add(new PartLoad(
+                            part.connector(),
+                            part.deployment(),
+                            shard,
+                            traffic(part, lead.samples(), latest, span),
+                            sites.get(new ClientLocator.Seat(part.connector(), shard)),
+                            BufferTotals.of(row.layout(), List.of(part))));
+                }
+            }
+        });
+        return new ServerLoad(used, Set.copyOf(led.keySet()), parts, demoted.getAsBoolean(), abridged);
     }
 
     private Recent.At<Processor.Totals> read() {
@@ -115,56 +156,49 @@ public final class Meter {
     }
 
     private CompletableFuture<Void> count(int shard) {
-        Leadership term = copies.host(shard);
+        EngineHost term = copies.host(shard);
         if (term == null) {
             return CompletableFuture.completedFuture(null);
         }
         Led lead = led.compute(
                 shard,
                 (_, known) -> known != null && known.term().equals(term) ? known : new Led(term, new Recent<>()));
-        CompletableFuture<Recent.At<List<PartReport>>> reports = new CompletableFuture<>();
-        term.submit(
-                0,
-                engine -> reports.complete(
-                        new Recent.At<>(Time.nanos(), engine.admin().sample())));
-        return reports.thenAcceptAsync(at -> lead.counts().add(at.nanos(), counts(at.totals())), Threads.VIRTUAL);
+        return term.samples()
+                .take()
+                .thenAccept(sample -> lead.samples().add(sample.nanos(), sample))
+                .exceptionally(_ -> null);
     }
 
-    private Counts counts(List<PartReport> reports) {
-        Map<Long, PartCounts> parts = new HashMap<>();
-        for (PartReport part : reports) {
-            Deployment deployment = view.get().deployed(part.connector());
-            if (deployment != null && deployment.layout().id() == part.deployment()) {
-                parts.put(part.deployment(), PartCounts.of(part, deployment.layout()));
+    /** Without an earlier sample, no part is known to be idle. */
+    private static List<PartReport> within(@Nullable Scope scope, @Nullable PartSample earlier, PartSample now) {
+        if (scope == null || earlier == null) {
+            return now.parts().stream()
+                    .limit(scope == null ? Long.MAX_VALUE : Pages.SIZE)
+                    .toList();
+        }
+        Set<Long> listed = new TreeSet<>(scope == Scope.FLOWING_OR_HOLDING ? now.holding() : Set.of());
+        now.changedSince(earlier).forEach(part -> {
+            PartReport before = earlier.parts().get(part.deployment());
+            if (PartCounts.of(part).sum()
+                    != (before == null ? 0 : PartCounts.of(before).sum())) {
+                listed.add(part.deployment());
             }
-        }
-        return new Counts(parts);
+        });
+        return now.reportsOf(listed).toList();
     }
 
-    private static void addParts(
-            List<PartLoad> all,
-            int shard,
-            Recent<Counts> recent,
-            Duration span,
-            Map<ClientLocator.Seat, String> sites) {
-        Recent.At<Counts> now = recent.latest(Time.nanos());
-        if (now == null) {
-            return;
-        }
-        now.totals().parts().forEach((deployment, part) -> {
-            Recent.At<Counts> before = recent.before(
-                    now, span, counts -> part.follows(counts.parts().get(deployment)));
-            Traffic traffic = before == null
-                    ? null
-                    : part.since(
-                            Objects.requireNonNull(before.totals().parts().get(deployment)), now.secondsSince(before));
-            all.add(new PartLoad(
-                    part.connector(),
-                    deployment,
-                    shard,
-                    traffic,
-                    sites.get(new ClientLocator.Seat(part.connector(), shard)),
-                    part.buffers()));
-        });
+    /** Null if the part has only just started here. */
+    private static @Nullable Traffic traffic(
+            PartReport part, Recent<PartSample> recent, Recent.At<PartSample> now, Duration span) {
+        PartCounts counts = PartCounts.of(part);
+        Function<PartSample, Optional<PartCounts>> countsIn =
+                sample -> Optional.ofNullable(sample.parts().get(part.deployment()))
+                        .map(PartCounts::of)
+                        .filter(counts::follows);
+        Recent.At<PartSample> before =
+                recent.before(now, span, sample -> countsIn.apply(sample).isPresent());
+        return before == null
+                ? null
+                : counts.since(countsIn.apply(before.totals()).orElseThrow(), now.secondsSince(before));
     }
 }

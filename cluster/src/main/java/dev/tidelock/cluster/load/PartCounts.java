@@ -1,25 +1,21 @@
 package dev.tidelock.cluster.load;
 
 import dev.tidelock.cluster.Output;
-import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** A part's running totals, and what its buffers hold. */
-record PartCounts(String connector, long steps, List<Flow> flows, BufferTotals buffers) {
+/** A part's running totals. */
+record PartCounts(long steps, List<Flow> flows) {
     /** A busy client gathers its operations into about this many requests a second. */
     private static final double REQUESTS_PER_CLIENT = 70;
 
     /** What has passed one end. */
     record Flow(End.Kind kind, long uses, long bytes, int clients) {}
 
-    static PartCounts of(PartReport part, Layout layout) {
+    static PartCounts of(PartReport part) {
         return new PartCounts(
-                part.connector(),
                 part.steps(),
                 part.ends().stream()
                         .map(end -> new Flow(
@@ -27,18 +23,21 @@ record PartCounts(String connector, long steps, List<Flow> flows, BufferTotals b
                                 end.flowed(),
                                 end.flowedBytes(),
                                 end.clients().size()))
-                        .toList(),
-                BufferTotals.of(layout, List.of(part)));
+                        .toList());
     }
 
     /** Totals start afresh in each term, and when a part comes back to a shard. */
-    boolean follows(@Nullable PartCounts earlier) {
-        return earlier != null
-                && earlier.steps <= steps
+    boolean follows(PartCounts earlier) {
+        return earlier.steps <= steps
                 && earlier.flows.size() == flows.size()
                 && IntStream.range(0, flows.size())
                         .allMatch(end ->
                                 earlier.flows.get(end).uses() <= flows.get(end).uses());
+    }
+
+    /** Of its steps and of its ends' uses. It stands still only while nothing flows. */
+    long sum() {
+        return steps + flows.stream().mapToLong(Flow::uses).sum();
     }
 
     Traffic since(PartCounts earlier, double seconds) {

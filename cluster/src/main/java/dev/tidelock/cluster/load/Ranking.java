@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the servers' measurements by connector and by server, for {@code top}. */
@@ -29,6 +32,19 @@ public final class Ranking {
     public record Opinion(Map<String, Double> loads, Map<String, Double> speeds, List<Top.Move> moves) {
         public static final Opinion NONE = new Opinion(Map.of(), Map.of(), List.of());
     }
+
+    /** The servers' loads by their ids, which are all that a ranking needs beside the catalog. */
+    public record Measurements(Map<String, ServerLoad> loads, Opinion opinion) {
+        public static Measurements take(Calls calls, Catalog catalog, Opinion opinion) {
+            return new Measurements(
+                    Meter.survey(calls, catalog, SPAN, Meter.Scope.FLOWING_OR_HOLDING, Map.of()), opinion);
+        }
+    }
+
+    private static final Comparator<Top.ConnectorLoad> BUSIEST_FIRST = Top.greatestFirst(Top.ConnectorLoad::busierRate)
+            .thenComparing(Top.greatestFirst(Top.ConnectorLoad::stepsPerSecond))
+            .thenComparing(Top.greatestFirst(Top.ConnectorLoad::bufferedBytes))
+            .thenComparing(Top.ConnectorLoad::name);
 
     private record Where(long deployment, int shard) {}
 
@@ -61,39 +77,91 @@ public final class Ranking {
     private final Opinion opinion;
     private final Map<Where, Run> runs = new HashMap<>();
 
-    private Ranking(Map<String, ServerLoad> loads, Opinion opinion) {
-        this.loads = loads;
-        this.opinion = opinion;
-        loads.forEach((server, load) -> load.parts()
-                .forEach(part -> runs.put(new Where(part.deployment(), part.shard()), new Run(server, part))));
+    /** By shard, the server that has left its idle parts out. */
+    private final Map<Integer, String> abridged = new HashMap<>();
+
+    private final Catalog catalog;
+
+    public Ranking(Catalog catalog, Measurements measurements) {
+        this.catalog = catalog;
+        loads = measurements.loads();
+        opinion = measurements.opinion();
+        loads.forEach((server, load) -> {
+            load.parts().forEach(part -> runs.put(new Where(part.deployment(), part.shard()), new Run(server, part)));
+            load.abridged().forEach(shard -> abridged.put(shard, server));
+        });
     }
 
-    public static Top.Reply take(Calls calls, Catalog catalog, Opinion opinion) {
-        Ranking ranking = new Ranking(Meter.survey(calls, catalog, SPAN, Map.of()), opinion);
+    /** Lists at most {@code size} of the wanted connectors. The idle ones follow the others, and cost only if they are shown. */
+    public Top.Reply page(Predicate<String> wanted, int skip, int size) {
+        List<Top.ConnectorLoad> busy = runs.keySet().stream()
+                .map(Where::deployment)
+                .distinct()
+                .flatMap(id -> Stream.ofNullable(catalog.deployments().withLayout(id)))
+                .filter(row -> wanted.test(row.name()))
+                .map(this::connector)
+                .filter(Ranking::isBusy)
+                .sorted(BUSIEST_FIRST)
+                .toList();
+        Set<String> busyNames = busy.stream().map(Top.ConnectorLoad::name).collect(Collectors.toSet());
+        List<String> idle = catalog.deployments().deployed().stream()
+                .filter(wanted.and(name -> !busyNames.contains(name)))
+                .toList();
+        long end = (long) skip + size;
+        long left = busy.size() + idle.size() - end;
+        double putsLeft = busy.stream()
+                .skip(end)
+                .flatMap(load -> Stream.ofNullable(load.putsPerSecond()))
+                .mapToDouble(Double::doubleValue)
+                .sum();
         Set<String> asked = Meter.holders(catalog);
         return new Top.Reply(
-                catalog.deployments().stream()
-                        .filter(deployment -> deployment.stage() != Deployment.Stage.STOPPED)
-                        .map(ranking::connector)
-                        .sorted(Top.greatestFirst(Top.ConnectorLoad::busierRate)
-                                .thenComparing(Top.greatestFirst(Top.ConnectorLoad::stepsPerSecond))
-                                .thenComparing(Top.greatestFirst(Top.ConnectorLoad::bufferedBytes)))
+                Stream.concat(
+                                busy.stream().limit(end).skip(skip),
+                                idle.stream()
+                                        .limit(Math.max(0, end - busy.size()))
+                                        .skip(Math.max(0, skip - busy.size()))
+                                        .map(name -> connector(catalog.requireDeployed(name))))
+                        .sorted(BUSIEST_FIRST)
                         .toList(),
                 catalog.members().stream()
                         .map(Enrolment::server)
                         .sorted(Server.IN_ORDER)
-                        .map(server -> ranking.server(server, asked.contains(server.id())))
+                        .map(server -> server(server, asked.contains(server.id())))
                         .sorted(Top.greatestFirst(Top.ServerLoad::stepsPerSecond))
                         .toList(),
                 catalog.balancing(),
-                opinion.moves());
+                opinion.moves(),
+                left > 0 ? new Top.Rest((int) left, putsLeft) : null);
+    }
+
+    private static boolean isBusy(Top.ConnectorLoad load) {
+        return Stream.<@Nullable Number>of(
+                        load.busierRate(), load.stepsPerSecond(), load.bufferedBytes(), load.deadLetters())
+                .anyMatch(figure -> figure != null && figure.doubleValue() > 0);
+    }
+
+    /** Null if nothing is known of that part. */
+    private @Nullable Run run(Deployment row, int shard) {
+        Run listed = runs.get(new Where(row.layout().id(), shard));
+        String server = abridged.get(shard);
+        return listed != null || server == null
+                ? listed
+                : new Run(
+                        server,
+                        new PartLoad(
+                                row.name(),
+                                row.layout().id(),
+                                shard,
+                                Traffic.NONE,
+                                null,
+                                BufferTotals.of(row.layout(), List.of())));
     }
 
     private Top.ConnectorLoad connector(Deployment deployment) {
         Layout layout = deployment.layout();
         List<Run> found = layout.shards().stream()
-                .map(shard -> runs.get(new Where(layout.id(), shard)))
-                .filter(Objects::nonNull)
+                .flatMap(shard -> Stream.ofNullable(run(deployment, shard)))
                 .toList();
         Sums sums =
                 new Sums(found.isEmpty() ? null : found.stream().map(Run::part).toList());

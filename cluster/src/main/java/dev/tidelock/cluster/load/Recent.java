@@ -51,4 +51,10 @@ final class Recent<T> {
         }
         return found;
     }
+
+    /** The earliest reading that a rate until {@code end} can be taken from. */
+    @Nullable
+    At<T> earliest(At<T> end) {
+        return before(end, LONGEST_SPAN, _ -> true);
+    }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.load;
 
 import dev.tidelock.cluster.shard.query.BufferTotals;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param led the shards that it leads
  * @param parts those that run on them
+ * @param abridged those of the shards whose idle parts are left out, so that a part which is missing has no traffic
  * @param demoted whether it should lead nothing
  */
-public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts, boolean demoted) {
+public record ServerLoad(Usage usage, Set<Integer> led, List<PartLoad> parts, boolean demoted, Set<Integer> abridged) {
+    public ServerLoad {
+        // Release 0.5.0 lists every part.
+        abridged = Objects.requireNonNullElse(abridged, Set.of());
+    }
+
     /**
      * One part.
      *

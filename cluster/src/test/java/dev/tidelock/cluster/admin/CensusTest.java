@@ -19,6 +19,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CensusTest {
+    private static final StatusPage NO_CONNECTORS = new StatusPage(Catalog.EMPTY, List.of(), false, _ -> true, 0);
+
     private static final List<String> OLD = List.of("s0", "s1", "s2");
     private static final List<String> NEW = List.of("s0", "s1", "s3");
     private static final Shard SHARD = Shard.of(1, "a", false, "s0", NEW);
@@ -54,7 +56,7 @@ class CensusTest {
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey(false, OLD, 100), "s1", survey(false, OLD, 100)));
-        assertThat(census.status("s0", List.of(), false, false).servers())
+        assertThat(census.status("s0", NO_CONNECTORS, false).servers())
                 .extracting(Status.ServerStatus::version)
                 .containsExactly("0.3.0", "0.3.0", "0.2.0");
     }
@@ -77,7 +79,7 @@ class CensusTest {
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey, "s1", survey(false, OLD, 100)));
-        assertThat(census.status("s0", List.of(), false, false).servers())
+        assertThat(census.status("s0", NO_CONNECTORS, false).servers())
                 .allMatch(Status.ServerStatus::up)
                 .extracting(Status.ServerStatus::state)
                 .containsExactly("active", "active", "slow");
@@ -96,12 +98,11 @@ class CensusTest {
                 survey(false, NEW, 100),
                 "s3",
                 survey(new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 0, null, null, true, false))));
-        int before = new Census(catalog, surveys)
-                .status("s0", List.of(), false, false)
-                .unavailable();
+        int before =
+                new Census(catalog, surveys).status("s0", NO_CONNECTORS, false).unavailable();
         surveys.remove("s1");
         assertThat(new Census(catalog, surveys)
-                        .status("s0", List.of(), false, false)
+                        .status("s0", NO_CONNECTORS, false)
                         .unavailable())
                 .isEqualTo(before + 1);
     }

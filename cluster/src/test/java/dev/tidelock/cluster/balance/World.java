@@ -301,8 +301,11 @@ final class World {
                         new ServerLoad(
                                 usage(server.getValue(), speed(server.getKey())),
                                 led.getOrDefault(server.getKey(), Set.of()),
-                                parts.getOrDefault(server.getKey(), List.of()),
-                                demoted.contains(server.getKey()))));
+                                parts.getOrDefault(server.getKey(), List.of()).stream()
+                                        .filter(part -> !Traffic.NONE.equals(part.traffic()))
+                                        .toList(),
+                                demoted.contains(server.getKey()),
+                                led.getOrDefault(server.getKey(), Set.of()))));
         return loads;
     }
 

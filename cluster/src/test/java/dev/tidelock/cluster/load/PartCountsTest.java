@@ -3,7 +3,6 @@ package dev.tidelock.cluster.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.load.PartCounts.Flow;
-import dev.tidelock.cluster.shard.query.BufferTotals;
 import dev.tidelock.model.End;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,13 +11,11 @@ class PartCountsTest {
     /** One writer, a reader of every item, and two that share every tenth. */
     private static PartCounts after(long puts) {
         return new PartCounts(
-                "fork",
                 puts,
                 List.of(
                         new Flow(End.Kind.PUT, puts, 1000 * puts, 1),
                         new Flow(End.Kind.TAKE, puts, 1000 * puts, 1),
-                        new Flow(End.Kind.TAKE, puts / 10, 100 * puts, 2)),
-                new BufferTotals(0, 0, 0, 0, 0, List.of()));
+                        new Flow(End.Kind.TAKE, puts / 10, 100 * puts, 2)));
     }
 
     @Test
@@ -31,6 +28,5 @@ class PartCountsTest {
     void totalsThatStartedAfreshGiveNoRate() {
         assertThat(after(20).follows(after(10))).isTrue();
         assertThat(after(10).follows(after(20))).isFalse();
-        assertThat(after(10).follows(null)).isFalse();
     }
 }

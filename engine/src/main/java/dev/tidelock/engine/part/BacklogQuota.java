@@ -44,11 +44,12 @@ public final class BacklogQuota {
     private final long shortBytes;
     private final long mostBytesForWork;
     private final long mostBytesForMoves;
+    private final DiskAllowance disk;
     private final Chore review;
     private Runnable watcher = () -> {};
     private long bytes;
     private long partBytes;
-    private long bufferDiskBytes = Long.MAX_VALUE;
+
     private boolean lacksDisk;
     private List<String> marks = List.of();
 
@@ -57,7 +58,8 @@ public final class BacklogQuota {
     private boolean othersLackDisk;
     private List<String> othersMarks = List.of();
 
-    BacklogQuota(PartStore store, boolean isSpread, Consumer<Runnable> soon) {
+    BacklogQuota(PartStore store, boolean isSpread, DiskAllowance disk, Consumer<Runnable> soon) {
+        this.disk = disk;
         this.isSpread = isSpread;
         review = new Chore(soon, () -> watcher.run());
         part = store.part();
@@ -106,6 +108,7 @@ public final class BacklogQuota {
     public void add(long moreBytes) {
         long before = bytes;
         bytes += moreBytes;
+        disk.noteHeld(bytes);
         boolean growsPastLimit = moreBytes > 0 && bytes >= partBytes;
         if (isLimited()
                 && (growsPastLimit
@@ -183,21 +186,24 @@ public final class BacklogQuota {
 
     /** For anything that keeps chunks. */
     public boolean isTooMuchForDisk(long diskBytes) {
-        return diskBytes > bufferDiskBytes;
+        return diskBytes > disk.bufferBytes();
     }
 
     /** Whether the disk has no room for that buffer, even to finish work that is under way. */
     public boolean fillsDisk(Items buffer) {
-        return bufferDiskBytes < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
+        return disk.bufferBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
     }
 
     /** Whether a disk is down to its reserve. */
     public boolean isDiskFull() {
-        return bufferDiskBytes == 0;
+        return disk.bufferBytes() == 0;
     }
 
     public void setLacksDisk(boolean lacks) {
         lacksDisk = lacks;
+        if (lacks) {
+            disk.noteShortage();
+        }
     }
 
     /** See {@link BacklogUse#marks}. */
@@ -209,10 +215,10 @@ public final class BacklogQuota {
         return othersMarks;
     }
 
-    /** See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
-    public void limit(long newBufferDiskBytes, @Nullable List<BacklogUse> others) {
+    /** Takes in the {@link DiskAllowance}, and what the other parts say. See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
+    public void limit(@Nullable List<BacklogUse> others) {
         boolean applied = applies();
-        bufferDiskBytes = newBufferDiskBytes;
+        disk.noteHeld(bytes);
         if (others != null) {
             othersBytes = others.stream().mapToLong(BacklogUse::bytes).sum();
             othersLackDisk = others.stream().anyMatch(BacklogUse::lacksDisk);
@@ -222,7 +228,7 @@ public final class BacklogQuota {
                 partBytes = shareBytes > 0 ? bytes + shareBytes : 0;
             }
         }
-        if (applied || applies() || bytes >= bufferDiskBytes) {
+        if (applied || applies() || bytes >= disk.bufferBytes()) {
             watcher.run();
         }
     }

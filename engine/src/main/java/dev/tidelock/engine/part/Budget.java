@@ -80,6 +80,8 @@ public final class Budget {
         }
     }
 
+    public final DiskAllowance disk = new DiskAllowance();
+
     final Context context;
     final Set<Account> accounts = new LinkedHashSet<>();
     final Set<Occupant> heldBack = new LinkedHashSet<>();

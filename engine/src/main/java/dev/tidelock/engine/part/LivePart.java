@@ -53,9 +53,6 @@ public final class LivePart {
     public long keptBytes;
     public long steps;
 
-    /** Whether anything has happened here since it was last sampled for monitoring. */
-    public boolean hasNews;
-
     /** By end, the last record with a change that no coordinator could repeat. */
     private final long[] changedInRecord;
 
@@ -64,6 +61,9 @@ public final class LivePart {
     private @Nullable Consumer<Effect> tap;
     private long idleSteps;
     private boolean removed;
+
+    /** Whether it is among {@link Context#news}, which spares each effect a look there. */
+    private boolean hasNews;
 
     public LivePart(Context context, Budget budget, PartStore store) {
         this.context = context;
@@ -88,7 +88,10 @@ public final class LivePart {
         this.account = new Account(budget, store);
         this.rounds = new RoundLoad(this);
         this.backlog = new BacklogQuota(
-                store, isSpread, context.timers.afterMillis(5 + store.ends().size() / 50));
+                store,
+                isSpread,
+                budget.disk,
+                context.timers.afterMillis(5 + store.ends().size() / 50));
         this.changedInRecord = new long[store.ends().size()];
         this.rest =
                 new Chore(context.timers.afterMillis(10 + store.ends().size() / 20), () -> allowIdleSteps(IDLE_STEPS));
@@ -131,7 +134,7 @@ public final class LivePart {
 
     public void write(Effect effect) {
         checkState(!removed, "%s changes a part that is gone", effect);
-        hasNews = true;
+        noteNews();
         context.journal.write(store, effect);
         if (tap != null) {
             tap.accept(effect);
@@ -152,11 +155,28 @@ public final class LivePart {
                 yield -1;
             }
             case Effect.AddClient add -> add.end();
+            case Effect.Enter _, Effect.Locate _ -> {
+                context.relinking.add(deployment());
+                yield -1;
+            }
             default -> -1;
         };
         if (changedEnd >= 0) {
             changedInRecord[changedEnd] = context.openRecord();
         }
+    }
+
+    /** Something has happened that its report may show. */
+    public void noteNews() {
+        if (!hasNews) {
+            hasNews = true;
+            context.news.add(deployment());
+        }
+    }
+
+    /** It has been sampled. */
+    public void awaitNews() {
+        hasNews = false;
     }
 
     public void send(int neighbour, Messages.Message.Builder message, Urgency urgency) {

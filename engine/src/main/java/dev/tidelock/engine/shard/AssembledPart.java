@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 final class AssembledPart {
     final LivePart live;
     final PartStore store;
-    final PartSample sample = new PartSample();
 
     /** See {@link PartMemory}. */
     final boolean asleep;
@@ -258,7 +257,7 @@ final class AssembledPart {
 
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
     void receive(int peer, Messages.Message message) {
-        live.hasNews = true;
+        live.noteNews();
         AssembledRegion region = regions.get(message.getRegion());
         if (message.hasPrepare() && region != null) {
             region.commit().receive(message.getPrepare());

@@ -90,7 +90,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void report(LiveEnd end) {
-        part.hasNews = true;
+        part.noteNews();
         if (end.fold != null) {
             end.fold.noteChange((OwnEnd) end);
         } else if (negotiation != null) {
@@ -100,7 +100,7 @@ final class AssembledRegion extends Region implements Topology {
 
     @Override
     public void report(Lane lane) {
-        part.hasNews = true;
+        part.noteNews();
         if (lane.end.fold != null) {
             lane.end.fold.noteChange(lane);
         } else if (negotiation != null) {

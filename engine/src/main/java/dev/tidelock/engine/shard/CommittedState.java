@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,12 +38,15 @@ public final class CommittedState implements ShardState {
     private final Store store;
     private final Spill spill;
     private final ChunkSink sink;
+    private final ChunkIndex chunks;
     private OptionalLong heardNanos = OptionalLong.empty();
 
     private CommittedState(Store store, Spill spill, ChunkSink sink) {
         this.sink = sink;
         this.spill = spill;
         this.store = store;
+        store.follow();
+        chunks = new ChunkIndex(store);
     }
 
     public static ShardState empty(int shard) {
@@ -100,7 +105,7 @@ public final class CommittedState implements ShardState {
 
     @Override
     public Set<Chunk> chunks() {
-        return store.chunks();
+        return chunks.all();
     }
 
     @Override
@@ -116,6 +121,14 @@ public final class CommittedState implements ShardState {
     @Override
     public List<StoredPart> parts() {
         return store.parts().stream().map(CommittedState::describe).toList();
+    }
+
+    @Override
+    public Map<String, List<StoredPart>> takeChangedParts() {
+        return Maps.toMap(
+                store.takeRestaged(),
+                connector ->
+                        store.partsOf(connector).map(CommittedState::describe).toList());
     }
 
     @Override

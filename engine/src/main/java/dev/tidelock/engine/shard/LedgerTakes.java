@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one ledger in one generation, so it never passes on to a later session, client or part of the same name. */
 record LedgerTakes(Store store, PartStore part, EndStore port, Ledger ledger, long generation) implements KeptTakes {
     static @Nullable KeptTakes find(Store store, String connector, String port, String client) {
-        return store.parts().stream()
-                .filter(part ->
-                        part.stage() == Stage.RUNNING && part.part().connector().equals(connector))
+        return store.partsOf(connector)
+                .filter(part -> part.stage() == Stage.RUNNING)
                 .flatMap(part -> part.ends().stream()
                         .filter(end -> end.end().kind() == End.Kind.TAKE
                                 && end.end().name().equals(port))

@@ -55,13 +55,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -85,12 +85,20 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private final ParkedSessions parked;
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
+    private final Set<AssembledPart> haltedParts = new LinkedHashSet<>();
+
+    /** Those that have a {@link BacklogUse}. */
+    private final Set<AssembledPart> sharingLimits = new LinkedHashSet<>();
+
+    private final Peers peers = new Peers();
+    private final PartSampler sampler;
 
     Parts(Store store, long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
         this.halted = halted;
         this.partMemory = partMemory;
         context = new Context(store, term, nowNanos, this);
         budget = new Budget(context);
+        sampler = new PartSampler(context, parts::get);
         arrivals = new Arrivals(context, this::start);
         parked = new ParkedSessions(context);
         moves = new Moves(context, this);
@@ -244,8 +252,8 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void reviewHalts() {
-        for (AssembledPart part : alive()) {
-            if (part.halted && !part.live.isRunning() && !halted.test(part.live.id)) {
+        for (AssembledPart part : alive(haltedParts)) {
+            if (!part.live.isRunning() && !halted.test(part.live.id)) {
                 letGo(part);
                 start(part.store);
             }
@@ -301,11 +309,23 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public void keepLinks() {
-        Set<Integer> peers = new TreeSet<>();
-        moves.peers().forEach(peers::add);
-        forEach(alive(), part -> part.live.partLocations.peers().forEach(peers::add));
-        peers.remove(context.shard());
-        context.links.keep(peers, context.nowNanos);
+        for (long deployment : context.relinking) {
+            AssembledPart part = parts.get(deployment);
+            peers.set(
+                    deployment,
+                    part == null || !part.live.isAlive()
+                            ? List.of()
+                            : part.live
+                                    .partLocations
+                                    .peers()
+                                    .filter(peer -> peer != context.shard())
+                                    .distinct()
+                                    .toList());
+        }
+        context.relinking.clear();
+        Set<Integer> kept = new TreeSet<>(peers.shards());
+        moves.peers().filter(peer -> peer != context.shard()).forEach(kept::add);
+        context.links.keep(kept, context.nowNanos);
     }
 
     @Override
@@ -483,18 +503,24 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public List<PartReport> sample() {
-        return reports(part -> part.sample.of(part));
+    public Sample sample() {
+        return sampler.next();
+    }
+
+    @Override
+    public Optional<PartReport> report(long deployment) {
+        return reports(Stream.ofNullable(parts.get(deployment)).toList()).stream()
+                .findAny();
     }
 
     @Override
     public List<PartReport> report() {
-        return reports(Inspection::report);
+        return reports(parts.values());
     }
 
-    private List<PartReport> reports(Function<AssembledPart, PartReport> report) {
+    private static List<PartReport> reports(Collection<AssembledPart> some) {
         List<PartReport> reports = new ArrayList<>();
-        forEach(parts.values(), part -> reports.add(report.apply(part)));
+        forEach(some, part -> reports.add(Inspection.report(part)));
         return reports;
     }
 
@@ -582,14 +608,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public List<BacklogUse> backlogUses() {
-        return alive().stream()
+        return alive(sharingLimits).stream()
                 .flatMap(part -> part.live.backlog.use().stream())
                 .toList();
     }
 
     @Override
     public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
-        forEach(alive(), part -> part.live.backlog.limit(bufferDiskBytes, others.get(part.live.deployment())));
+        forEach(
+                budget.disk.set(bufferDiskBytes) ? alive() : alive(sharingLimits),
+                part -> part.live.backlog.limit(others.get(part.live.deployment())));
     }
 
     @Override
@@ -620,6 +648,9 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         part.live.close();
         budget.countEnded(-part.endedBytes);
         parts.remove(part.live.deployment());
+        haltedParts.remove(part);
+        sharingLimits.remove(part);
+        noteComingOrGoing(part);
         byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
             deployments.remove(part);
             return deployments.isEmpty() ? null : deployments;
@@ -636,6 +667,13 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         AssembledPart part = new AssembledPart(new LivePart(context, budget, store), partMemory, isHalted);
         budget.countEnded(part.endedBytes);
         parts.put(part.live.deployment(), part);
+        if (part.halted) {
+            haltedParts.add(part);
+        }
+        if (part.live.backlog.use().isPresent()) {
+            sharingLimits.add(part);
+        }
+        noteComingOrGoing(part);
         byConnector
                 .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())
                 .add(part);
@@ -649,7 +687,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         }
     }
 
+    private void noteComingOrGoing(AssembledPart part) {
+        context.news.add(part.live.deployment());
+        context.relinking.add(part.live.deployment());
+    }
+
     private List<AssembledPart> alive() {
-        return parts.values().stream().filter(part -> part.live.isAlive()).toList();
+        return alive(parts.values());
+    }
+
+    private static List<AssembledPart> alive(Collection<AssembledPart> some) {
+        return some.stream().filter(part -> part.live.isAlive()).toList();
     }
 }

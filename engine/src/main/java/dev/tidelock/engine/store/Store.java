@@ -2,10 +2,13 @@ package dev.tidelock.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.ChunkSink;
 import dev.tidelock.engine.SpillSpace;
+import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of a shard. Leaders, followers and recovery all change it through {@link #apply}. */
@@ -29,6 +33,11 @@ public final class Store {
 
     private final int shard;
     private final Map<Long, PartStore> parts = new LinkedHashMap<>();
+    private final SetMultimap<String, Long> byConnector =
+            MultimapBuilder.hashKeys().linkedHashSetValues(1).build();
+    private Set<Long> touched = new LinkedHashSet<>();
+    private Set<String> restaged = new LinkedHashSet<>();
+    private boolean isFollowed;
     private @Nullable PartStore selected;
     private long stepLimit;
     private long skippedTerms;
@@ -60,6 +69,46 @@ public final class Store {
         return parts.values();
     }
 
+    /** In the order of their installs. */
+    public Stream<PartStore> partsOf(String connector) {
+        return byConnector.get(connector).stream().map(this::part);
+    }
+
+    /** From now on it notes what {@link #takeTouched} and {@link #takeRestaged} give, which at first is everything. */
+    public void follow() {
+        isFollowed = true;
+        touched.addAll(parts.keySet());
+        parts().forEach(part -> restaged.add(part.part().connector()));
+    }
+
+    /** The deployments whose parts may have changed in any way since the last call. */
+    public Set<Long> takeTouched() {
+        Set<Long> taken = touched;
+        touched = new LinkedHashSet<>();
+        // A record may go on where the last one ended.
+        noteTouched();
+        return taken;
+    }
+
+    /** The connectors of which a part has come, gone, moved or entered another stage since the last call. */
+    public Set<String> takeRestaged() {
+        Set<String> taken = restaged;
+        restaged = new LinkedHashSet<>();
+        return taken;
+    }
+
+    private void noteTouched() {
+        if (isFollowed && selected != null) {
+            touched.add(selected.part().deployment());
+        }
+    }
+
+    private void noteRestaged() {
+        if (isFollowed) {
+            restaged.add(requireNonNull(selected).part().connector());
+        }
+    }
+
     public boolean hasPart(long deployment) {
         return parts.containsKey(deployment);
     }
@@ -73,16 +122,27 @@ public final class Store {
             case Effect.Select select -> {
                 selected = part(select.deployment());
                 selected.interruptSharing();
+                noteTouched();
             }
             case Effect.ReserveSteps reserve -> stepLimit = reserve.limit();
             case Effect.SkipTerms skip -> skippedTerms = skip.count();
             case Effect.Install install -> {
                 installs++;
                 selected = new PartStore(install);
-                parts.put(install.part().deployment(), selected);
+                PartStore replaced = parts.put(install.part().deployment(), selected);
+                if (replaced != null) {
+                    byConnector.remove(
+                            replaced.part().connector(), install.part().deployment());
+                }
+                byConnector.put(install.part().connector(), install.part().deployment());
+                noteTouched();
+                noteRestaged();
             }
             case Effect.Remove _ -> {
-                parts.remove(requireNonNull(selected).part().deployment());
+                Part part = requireNonNull(selected).part();
+                parts.remove(part.deployment());
+                byConnector.remove(part.connector(), part.deployment());
+                noteRestaged();
                 selected = null;
             }
             case Effect.Enter enter -> {
@@ -91,6 +151,11 @@ public final class Store {
                         ? 1
                         : 0;
                 requireNonNull(selected).apply(effect);
+                noteRestaged();
+            }
+            case Effect.Locate _ -> {
+                requireNonNull(selected).apply(effect);
+                noteRestaged();
             }
             default -> requireNonNull(selected).apply(effect);
         }
@@ -116,9 +181,8 @@ public final class Store {
         PartStore part = requireNonNull(selected);
         KeyedStore buffer = requireNonNull(end(tally.end()).keyed);
         if (nanos.isPresent() && !buffer.heard.hasAnyBefore(tally.timeNanos())) {
-            parts().stream()
-                    .filter(other -> !other.equals(part)
-                            && other.part().connector().equals(part.part().connector()))
+            partsOf(part.part().connector())
+                    .filter(other -> !other.equals(part))
                     .flatMap(other -> other.keyed().stream())
                     .filter(buffer::isHeirOf)
                     .findFirst()

@@ -7,10 +7,12 @@ import dev.tidelock.engine.store.RoundId;
 import dev.tidelock.engine.store.Store;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -35,6 +37,12 @@ public final class Context {
 
     /** Lanes with work that waits until nothing more can fire, such as refusing what has timed out. */
     public final WorkQueue sweeping = new WorkQueue(owner);
+
+    /** The deployments whose parts have come, gone or changed since they were last sampled for monitoring. */
+    public final Set<Long> news = new LinkedHashSet<>();
+
+    /** Those whose parts may need other links than were last kept for them. */
+    public final Set<Long> relinking = new LinkedHashSet<>();
 
     /** Prepares, standings and offers, which sum up the turn. */
     public final WorkQueue reporting = new WorkQueue(owner);

@@ -192,12 +192,12 @@ public final class AdminApi implements AutoCloseable {
         } else {
             requireAnyAdmin(grants);
         }
-        return new Visibility(grants).of(cluster.status(request));
+        return new Visibility(grants).of(cluster.status(request, grants::administers));
     }
 
     private Top.Reply top(Top request, Grants grants) {
         requireAnyAdmin(grants);
-        return new Visibility(grants).of(cluster.top(request));
+        return new Visibility(grants).of(cluster.top(request, grants::administers));
     }
 
     private Why.Reply why(Why request, Grants grants) {

@@ -1,6 +1,7 @@
 package dev.tidelock.server.http;
 
 import dev.tidelock.cluster.AdminCall;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.model.NearNames;
 import dev.tidelock.server.admin.AdminApi;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +61,12 @@ public final class Routes {
                 "/healthz",
                 () -> health.isAlive().thenApply(alive -> Reply.json(alive ? 200 : 503, Map.of("healthy", alive))));
         open("/readyz", () -> health.readiness().thenApply(now -> Reply.json(now.ready() ? 200 : 503, now)));
-        guarded(
-                "/metrics",
-                READ,
-                pass -> new Endpoint(
-                        0,
-                        (_, _) -> offThread(() -> Reply.bytes(
-                                Metrics.CONTENT_TYPE, metrics.scrape(new Visibility(pass.grants())::covers)))));
+        routes.put("/metrics", new Route(READ, request -> {
+            Predicate<String> shown =
+                    matching(request).and(new Visibility(admit(request).grants())::covers);
+            return new Endpoint(0, (_, _) -> offThread(() -> Reply.bytes(Metrics.CONTENT_TYPE, metrics.scrape(shown))));
+        }));
+
         var ports = new PortRoutes(forwarder);
         for (String name : PortRoutes.methods()) {
             guarded(
@@ -118,8 +119,28 @@ public final class Routes {
                 .toList();
     }
 
+    private AccessGrant admit(HttpRequest request) {
+        return authenticator.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    }
+
+    /** The connectors that fit any {@code match} of the query, or all if it has none. */
+    private static Predicate<String> matching(HttpRequest request) {
+        try {
+            return targetOf(request).parameters().getOrDefault("match", List.of("*")).stream()
+                    .map(Pages::matching)
+                    .reduce(Predicate::or)
+                    .orElseThrow();
+        } catch (IllegalArgumentException e) {
+            throw Failure.BAD_REQUEST.because("the query is not URL-encoded");
+        }
+    }
+
     private static String pathOf(HttpRequest request) {
-        return new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/")).rawPath();
+        return targetOf(request).rawPath();
+    }
+
+    private static QueryStringDecoder targetOf(HttpRequest request) {
+        return new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/"));
     }
 
     /** For what may block, which a connection's thread must not. */
@@ -132,11 +153,6 @@ public final class Routes {
     }
 
     private void guarded(String path, Set<HttpMethod> methods, Function<AccessGrant, Endpoint> endpoint) {
-        routes.put(
-                path,
-                new Route(
-                        methods,
-                        request -> endpoint.apply(
-                                authenticator.admit(request.headers().get(HttpHeaderNames.AUTHORIZATION)))));
+        routes.put(path, new Route(methods, request -> endpoint.apply(admit(request))));
     }
 }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -56,7 +57,7 @@ public final class Metrics {
             .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 10, 60)
             .withoutExemplars()
             .register(registry);
-    private final Supplier<List<Reading>> readings;
+    private final Function<Predicate<String>, List<Reading>> readings;
     private final Outcomes puts = outcomes("put");
     private final Outcomes takes = outcomes("take");
 
@@ -68,7 +69,7 @@ public final class Metrics {
             CounterDataPoint rejected,
             DistributionDataPoint waitSeconds) {}
 
-    public Metrics(Supplier<List<Reading>> readings, BooleanSupplier ready) {
+    public Metrics(Function<Predicate<String>, List<Reading>> readings, BooleanSupplier ready) {
         this.readings = readings;
         List.of("shard", "memory", "reader").forEach(pauses::initLabelValues);
         gauge("ready", "1 if /readyz would answer 200.", () -> ready.getAsBoolean() ? 1 : 0);
@@ -153,10 +154,10 @@ public final class Metrics {
     }
 
     /** Blocks while the server's loop stands still. */
-    public byte[] scrape(Predicate<Reading> shown) {
+    public byte[] scrape(Predicate<String> connectors) {
         MetricSnapshots.Builder all = MetricSnapshots.builder();
         registry.scrape().forEach(all::metricSnapshot);
-        Readings.families(readings.get().stream().filter(shown)).forEach(all::metricSnapshot);
+        Readings.families(readings.apply(connectors).stream()).forEach(all::metricSnapshot);
         var text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, all.build());

@@ -1,6 +1,5 @@
 package dev.tidelock.server.security;
 
-import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Why;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Visibility(Grants grants) {
     private static final String WITHHELD = "something that only the cluster's admin is shown";
 
+    /** Its {@code rest} must speak only of connectors that the token administers. */
     public Status.Reply of(Status.Reply all) {
         if (grants.administersCluster()) {
             return all;
@@ -32,9 +32,11 @@ public record Visibility(Grants grants) {
                 all.connectors().stream()
                         .filter(connector -> grants.administers(connector.name()))
                         .toList(),
-                all.unconfirmed());
+                all.unconfirmed(),
+                all.rest());
     }
 
+    /** Its {@code rest} must speak only of connectors that the token administers. */
     public Top.Reply of(Top.Reply all) {
         if (grants.administersCluster()) {
             return all;
@@ -48,7 +50,8 @@ public record Visibility(Grants grants) {
                 all.moves().stream()
                         .filter(move -> move.connector() != null && grants.administers(move.connector()))
                         .map(Visibility::withoutText)
-                        .toList());
+                        .toList(),
+                all.rest());
     }
 
     public Why.Reply of(Why.Reply all) {
@@ -64,10 +67,9 @@ public record Visibility(Grants grants) {
         return new Why.Reply(all.port(), causes, List.of(), all.unconfirmed());
     }
 
-    /** A server's own figures name no connector, and any token may read them. */
-    public boolean covers(Reading reading) {
-        String connector = reading.labels().get("connector");
-        return connector == null || grants.monitors(connector);
+    /** Of the metrics. A server's own figures name no connector, and any token may read them. */
+    public boolean covers(String connector) {
+        return grants.monitors(connector);
     }
 
     private Why.Cause fromOutside(String connector, Why.Cause cause) {

@@ -18,7 +18,7 @@ class VisibilityTest {
         var bugs = new Status.BugsMet(1, "Could not change secret");
         var server =
                 new Status.ServerStatus("s1", "a", "m", "", "", true, "active", null, "", 3, certificate, bugs, "0");
-        var all = new Status.Reply("s1", 3, List.of(server), 1, 1, shard, List.of(shard), List.of(), false);
+        var all = new Status.Reply("s1", 3, List.of(server), 1, 1, shard, List.of(shard), List.of(), false, null);
 
         Status.Reply seen = tenant.of(all);
 
@@ -34,7 +34,8 @@ class VisibilityTest {
                 new Top.Move(1, "secret", 1, "s1", "s2", "", "done"),
                 new Top.Move(1, null, 1, "s1", "s2", "secret is busy", "done"));
 
-        assertThat(tenant.of(new Top.Reply(List.of(), List.of(), true, moves)).moves())
+        assertThat(tenant.of(new Top.Reply(List.of(), List.of(), true, moves, null))
+                        .moves())
                 .singleElement()
                 .asString()
                 .doesNotContain("secret");

@@ -2,7 +2,9 @@ package dev.tidelock.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.PartReport;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class Leadership {
     private static final int TURNS_BETWEEN_COMPARISONS = 50;
 
     private final Shard shard;
+    private final Map<Long, PartReport> sampled = new TreeMap<>();
     private final World world;
     private final Clock clock;
     private final SplittableRandom random;
@@ -256,12 +260,14 @@ final class Leadership {
     }
 
     private void compareSample() {
-        List<PartReport> sampled = engine.admin().sample();
+        Admin.Sample sample = engine.admin().sample();
+        sample.gone().forEach(sampled::remove);
+        sample.parts().forEach(part -> sampled.put(part.deployment(), part));
         List<PartReport> actual = engine.admin().report();
         boolean atLimit = actual.stream()
                 .flatMap(part -> part.ends().stream())
                 .anyMatch(end -> end.overLimit() || end.storageLimit() != null || end.closedToNewClients() != null);
-        if (!atLimit && !sampled.equals(actual)) {
+        if (!atLimit && !sampled.equals(Maps.uniqueIndex(actual, PartReport::deployment))) {
             throw new AssertionError("monitoring shows " + sampled + ", but the shard has " + actual);
         }
     }

@@ -2,7 +2,6 @@ package dev.tidelock.cluster.control.move;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Balance;
-import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.balance.Balancer;
 import dev.tidelock.cluster.balance.Decision;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -67,8 +66,8 @@ public final class Balancing {
         }
     }
 
-    public Top.Reply top() {
-        return Ranking.take(calls, writer.committed(), balancer.opinion(now()));
+    public Ranking.Measurements measure() {
+        return Ranking.Measurements.take(calls, writer.committed(), balancer.opinion(now()));
     }
 
     public Balance.Reply set(Balance request) {
@@ -95,7 +94,8 @@ public final class Balancing {
     private void review() {
         Catalog catalog = writer.committed();
         if (!catalog.deployments().deployed().isEmpty()) {
-            latest = Meter.survey(calls, catalog, SPAN, busy() ? geography.roundTripNanos() : Map.of());
+            latest = Meter.survey(
+                    calls, catalog, SPAN, Meter.Scope.FLOWING, busy() ? geography.roundTripNanos() : Map.of());
             // Under its lock, so that a move that ends meanwhile is either in the catalog or still under way.
             synchronized (balancer) {
                 balancer.review(writer.committed(), latest, now())

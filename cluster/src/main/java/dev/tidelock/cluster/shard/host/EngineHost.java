@@ -11,6 +11,7 @@ import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.PartId;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Release;
 import dev.tidelock.net.Bugs;
@@ -94,12 +95,12 @@ public final class EngineHost implements Leadership {
     private final AtomicBoolean workDue = new AtomicBoolean();
     private final Runnable work = this::work;
     private final Inbox inbox = new Inbox();
+    private final PartSamples samples = new PartSamples(this);
     private final EndActions endActions = new EndActions();
     private final Map<Consumer<Server>, String> successorListeners = new ConcurrentHashMap<>();
     private volatile boolean ended;
     private volatile boolean wakeOnInput = true;
     private volatile boolean relayDue;
-    private volatile List<String> outOfStep = List.of();
 
     // These belong to the strand.
     private final Map<String, Long> fences;
@@ -152,13 +153,17 @@ public final class EngineHost implements Leadership {
         return term;
     }
 
-    /** The connectors that were {@linkplain dev.tidelock.engine.PartReport#outOfStep out of step} when last sampled. */
+    /** The connectors that were {@linkplain PartReport#outOfStep out of step} when last sampled. */
     public List<String> outOfStep() {
-        return outOfStep;
+        PartSample latest = samples.latest();
+        return latest.reportsOf(latest.troubled())
+                .filter(part -> part.outOfStep() && !part.frozen())
+                .map(PartReport::connector)
+                .toList();
     }
 
-    public void noteOutOfStep(List<String> connectors) {
-        outOfStep = connectors;
+    public PartSamples samples() {
+        return samples;
     }
 
     public long inboxBytes() {

@@ -179,10 +179,8 @@ public final class Orders {
     private Drain pause(Target target) {
         long deployment = target.deployment();
         return obey(target, (admin, done) -> {
-            Drain drain = admin.report().stream()
-                    .filter(part -> part.deployment() == deployment)
+            Drain drain = admin.report(deployment)
                     .map(part -> part.drained() ? Drain.DRAINED : part.outOfStep() ? Drain.OUT_OF_STEP : Drain.BUSY)
-                    .findAny()
                     .orElse(Drain.LOST);
             admin.pause(deployment, () -> done.complete(drain));
         });

@@ -1,12 +1,13 @@
 package dev.tidelock.cluster.shard.query;
 
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.SequencedMap;
 
 /**
  * Each connector's traffic at this server, for {@link Gauges}. A part counts afresh in each term and after each move, and these
@@ -37,25 +38,34 @@ final class ConnectorCounters {
         }
     }
 
-    private final Map<String, Counts> totals = new HashMap<>();
+    /** The connector whose reports changed last comes last. */
+    private final SequencedMap<String, Counts> totals = new LinkedHashMap<>();
 
     /** Adds what a shard's parts have done between two samples of one term. */
-    synchronized void add(List<PartReport> earlier, List<PartReport> now) {
-        Map<Long, Counts> before = new HashMap<>();
-        earlier.forEach(part -> before.put(part.deployment(), Counts.of(part)));
-        for (PartReport part : now) {
-            totals.merge(
-                    part.connector(),
-                    Counts.of(part).since(before.getOrDefault(part.deployment(), Counts.NONE)),
-                    Counts::plus);
+    synchronized void add(PartSample earlier, PartSample now, Catalog catalog) {
+        now.changedSince(earlier).forEach(part -> {
+            PartReport before = earlier.parts().get(part.deployment());
+            add(part, Counts.of(part).since(before == null ? Counts.NONE : Counts.of(before)), catalog);
+        });
+        now.reportsOf(now.troubled()).forEach(part -> add(part, Counts.NONE, catalog));
+    }
+
+    /** A part may be sampled before this server hears of its deploy. */
+    private void add(PartReport part, Counts more, Catalog catalog) {
+        String name = part.connector();
+        if (catalog.deployed(name) != null || part.deployment() > catalog.version()) {
+            totals.putLast(name, totals.getOrDefault(name, Counts.NONE).plus(more));
         }
     }
 
-    synchronized void retain(Predicate<String> connectors) {
-        totals.keySet().removeIf(connectors.negate());
+    synchronized void forgetUndeployed(Catalog earlier, Catalog now) {
+        now.namesChangedSince(earlier).stream()
+                .filter(name -> now.deployed(name) == null)
+                .forEach(totals::remove);
     }
 
-    synchronized Map<String, Counts> byConnector() {
-        return new TreeMap<>(totals);
+    /** Those that have had a problem or any change most lately come first. */
+    synchronized List<Map.Entry<String, Counts>> latestFirst() {
+        return totals.reversed().entrySet().stream().map(Map.Entry::copyOf).toList();
     }
 }

@@ -2,6 +2,7 @@ package dev.tidelock.cluster.shard.query;
 
 import dev.tidelock.cluster.Reading;
 import dev.tidelock.cluster.api.BufferBacklog;
+import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.memory.MemoryPlan;
@@ -11,8 +12,8 @@ import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.host.PartSample;
 import dev.tidelock.cluster.shard.host.Tally;
-import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.End;
 import dev.tidelock.net.Bugs;
@@ -21,9 +22,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** This server's figures for monitoring. Engines are sampled on their own threads, so that reading never waits. */
 public final class Gauges {
@@ -45,7 +48,7 @@ public final class Gauges {
     private static final String RARE_PATH_HELP =
             "Times that engines here took this path of their protocol; only for debugging";
 
-    private record Sample(long term, Map<String, Long> counters, List<PartReport> parts, Deadline expiry) {}
+    private record Sample(long term, Map<String, Long> counters, PartSample parts, Deadline expiry) {}
 
     private final Copies copies;
     private final Tally tally;
@@ -65,34 +68,42 @@ public final class Gauges {
     public void sample(Catalog catalog, List<CopyReport> latest) {
         reports = latest;
         reportsExpiry = Deadline.after(SAMPLE_LIFE);
+        connectorCounters.forgetUndeployed(this.catalog, catalog);
         this.catalog = catalog;
-        connectorCounters.retain(name -> catalog.deployed(name) != null);
         samples.keySet().removeIf(shard -> copies.host(shard) == null);
         for (CopyReport report : latest) {
             EngineHost host = copies.host(report.shard());
             if (host != null && report.used() && !host.full()) {
-                host.submit(0, engine -> record(host, engine.admin()));
+                CompletableFuture<Map<String, Long>> counters = host.ask((engine, done) ->
+                        done.complete(Map.copyOf(engine.admin().counters())));
+                var _ = host.samples()
+                        .take()
+                        .thenAcceptBoth(
+                                counters,
+                                (parts, counts) -> record(
+                                        host.shard(),
+                                        new Sample(host.term(), counts, parts, Deadline.after(SAMPLE_LIFE))));
             }
         }
     }
 
-    private void record(EngineHost host, Admin admin) {
-        Sample now = new Sample(host.term(), Map.copyOf(admin.counters()), admin.sample(), Deadline.after(SAMPLE_LIFE));
-        host.noteOutOfStep(now.parts().stream()
-                .filter(part -> part.outOfStep() && !part.frozen())
-                .map(PartReport::connector)
-                .toList());
-        Sample before = samples.put(host.shard(), now);
-        if (before == null || before.term() != now.term()) {
-            before = new Sample(now.term(), Map.of(), List.of(), now.expiry());
+    private synchronized void record(int shard, Sample now) {
+        Sample before = samples.get(shard);
+        if (before == null || before.term() < now.term()) {
+            before = new Sample(now.term(), Map.of(), PartSample.NONE, now.expiry());
+        } else if (before.term() > now.term()
+                || before.parts().number() >= now.parts().number()) {
+            return;
         }
-        connectorCounters.add(before.parts(), now.parts());
+        samples.put(shard, now);
+        connectorCounters.add(before.parts(), now.parts(), catalog);
         Map<String, Long> earlier = before.counters();
         now.counters()
                 .forEach((name, count) -> engineTotals.merge(name, count - earlier.getOrDefault(name, 0L), Long::sum));
     }
 
-    public List<Reading> readings() {
+    /** With a {@linkplain Pages#SIZE page} at most of the wanted connectors. */
+    public List<Reading> readings(Predicate<String> wanted) {
         List<Reading> all = new ArrayList<>(List.of(
                 counter("leader_terms", "Times that this server became a leader", tally.terms.sum()),
                 counter("engine_failures", "Terms ended by a broken invariant", tally.engineFailures.sum()),
@@ -121,8 +132,7 @@ public final class Gauges {
                 "What backlogs must leave of that",
                 Map.of(),
                 copies.space().reserveBytes()));
-        addTraffic(all);
-        addConnectors(all);
+        addConnectors(all, wanted);
         all.addAll(MemoryPlan.ofServer().readings());
         return all;
     }
@@ -152,65 +162,76 @@ public final class Gauges {
                 report.leading() ? chunks.lost().size() : 0));
     }
 
-    private void addTraffic(List<Reading> all) {
-        connectorCounters.byConnector().forEach((name, counts) -> {
-            Map<String, String> labels = Map.of("connector", name);
-            all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) counts.steps()));
-            all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) counts.puts()));
-            all.add(new Reading(
-                    "connector_takes", "Takes that steps served here", true, labels, (double) counts.takes()));
+    private void addConnectors(List<Reading> all, Predicate<String> wanted) {
+        var connectors = connectorCounters.latestFirst().stream()
+                .filter(connector -> wanted.test(connector.getKey()))
+                .toList();
+        all.add(gauge(
+                "unlisted_connectors",
+                "Connectors here that this answer has no room for",
+                Map.of(),
+                Math.max(0, connectors.size() - Pages.SIZE)));
+        connectors.stream().limit(Pages.SIZE).forEach(connector -> {
+            addTraffic(all, connector.getKey(), connector.getValue());
+            addHoldings(all, connector.getKey());
         });
     }
 
-    private void addConnectors(List<Reading> all) {
-        Map<String, List<PartReport>> connectors = new TreeMap<>();
-        samples.values().stream()
+    private static void addTraffic(List<Reading> all, String name, ConnectorCounters.Counts counts) {
+        Map<String, String> labels = Map.of("connector", name);
+        all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) counts.steps()));
+        all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) counts.puts()));
+        all.add(new Reading("connector_takes", "Takes that steps served here", true, labels, (double) counts.takes()));
+    }
+
+    private void addHoldings(List<Reading> all, String name) {
+        Deployment deployment = catalog.deployed(name);
+        if (deployment == null) {
+            return;
+        }
+        List<PartReport> parts = samples.values().stream()
                 .filter(sample -> !sample.expiry().passed())
-                .flatMap(sample -> sample.parts().stream())
+                .flatMap(sample -> Stream.concat(Stream.of(deployment.layout()), Stream.ofNullable(deployment.other()))
+                        .flatMap(layout ->
+                                Stream.ofNullable(sample.parts().parts().get(layout.id()))))
                 .filter(part -> !part.frozen())
-                .forEach(part -> connectors
-                        .computeIfAbsent(part.connector(), _ -> new ArrayList<>())
-                        .add(part));
-        connectors.forEach((name, parts) -> {
-            Deployment deployment = catalog.deployed(name);
-            if (deployment == null) {
-                return;
-            }
-            BufferTotals buffers = BufferTotals.of(deployment.layout(), parts);
-            Map<String, String> labels = Map.of("connector", name);
-            long inDoubt = parts.stream().mapToLong(PartReport::inDoubt).sum();
-            long crossing =
-                    sum(parts, kind -> kind == End.Kind.PUSH, end -> end.nextItem() == null ? 0 : end.waiting());
-            long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
-            all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
-            all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, buffers.bytes()));
-            all.add(gauge("buffer_items", "Items in the buffers read here", labels, buffers.items()));
-            all.add(gauge(
-                    "buffer_items_crossing",
-                    "Items written here that the reader's shard has not confirmed",
-                    labels,
-                    crossing));
-            all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, buffers.places()));
-            all.add(new Reading(
-                    "buffer_fullness",
-                    "Of the fullest buffer here, by places or by bytes, from 0 to 1",
-                    false,
-                    labels,
-                    buffers.fullness()));
-            buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
-            all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
-            all.add(gauge(
-                    "port_clients",
-                    "Names that the ports here remember",
-                    labels,
-                    sum(parts, End.Kind::port, end -> end.clients().size())));
-            all.add(gauge(
-                    "full_ports",
-                    "Ports here that turn new clients away",
-                    labels,
-                    sum(parts, End.Kind::port, end -> end.closedToNewClients() == null ? 0 : 1)));
-            all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
-        });
+                .toList();
+        if (parts.isEmpty()) {
+            return;
+        }
+        BufferTotals buffers = BufferTotals.of(deployment.layout(), parts);
+        Map<String, String> labels = Map.of("connector", name);
+        long inDoubt = parts.stream().mapToLong(PartReport::inDoubt).sum();
+        long crossing = sum(parts, kind -> kind == End.Kind.PUSH, end -> end.nextItem() == null ? 0 : end.waiting());
+        long waiting = sum(parts, End.Kind::port, PartReport.EndReport::waiting);
+        all.add(gauge("in_doubt_rounds", "Prepared rounds that wait for a decision", labels, inDoubt));
+        all.add(gauge("buffer_bytes", "Bytes of the items in the buffers read here", labels, buffers.bytes()));
+        all.add(gauge("buffer_items", "Items in the buffers read here", labels, buffers.items()));
+        all.add(gauge(
+                "buffer_items_crossing",
+                "Items written here that the reader's shard has not confirmed",
+                labels,
+                crossing));
+        all.add(gauge("buffer_capacity", "Places in the buffers read here", labels, buffers.places()));
+        all.add(new Reading(
+                "buffer_fullness",
+                "Of the fullest buffer here, by places or by bytes, from 0 to 1",
+                false,
+                labels,
+                buffers.fullness()));
+        buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
+        all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
+        all.add(gauge(
+                "port_clients",
+                "Names that the ports here remember",
+                labels,
+                sum(parts, End.Kind::port, end -> end.clients().size())));
+        all.add(gauge(
+                "full_ports",
+                "Ports here that turn new clients away",
+                labels,
+                sum(parts, End.Kind::port, end -> end.closedToNewClients() == null ? 0 : 1)));
+        all.add(gauge("waiting_operations", "Puts and takes that wait for a step", labels, waiting));
     }
 
     private static void addBacklog(List<Reading> all, String connector, BufferBacklog backlog) {

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
     private static final Duration FILL_PATIENCE = Duration.ofMillis(400);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int MOST_TROUBLED = 100;
     private static final long ITEM_BYTES = 1 << 20;
 
     /** What an item in an answer counts for, besides its own size. */
@@ -154,6 +156,11 @@ public final class Queries {
     /** The request says whether fills are wanted. */
     public static final Method<Boolean, Survey> SURVEY = new Method<>("survey", Boolean.class, Survey.class);
 
+    /** The deployments whose fills are wanted. Some parts that may need an operator are added to them. */
+    public record Page(List<Long> deployments) {}
+
+    public static final Method<Page, Survey> SURVEY_PAGE = new Method<>("survey-page", Page.class, Survey.class);
+
     private final Copies copies;
     private final Supplier<Optional<String>> fault;
     private final SlowWatch slowWatch;
@@ -203,36 +210,39 @@ public final class Queries {
                                 of.kind(),
                                 of.name(),
                                 done::complete)));
-        calls.serve(SURVEY, withFills -> {
-            List<CopyReport> reports =
-                    Stream.concat(copies.reports().stream(), copies.unlisted()).toList();
-            List<Integer> led = reports.stream()
-                    .filter(report -> withFills && report.used() && copies.host(report.shard()) != null)
-                    .map(CopyReport::shard)
-                    .toList();
-            List<PartReport> parts = calls.answers(led, this::parts).values().stream()
-                    .flatMap(List::stream)
-                    .toList();
-            return new Survey(
-                    reports,
-                    parts.stream()
-                            .flatMap(part -> Fill.of(part.deployment(), part.ends()))
-                            .toList(),
-                    parts.stream().flatMap(Queries::fullPorts).toList(),
-                    parts.stream()
-                            .filter(part -> part.whyAsleep() != null)
-                            .collect(Collectors.toMap(
-                                    PartReport::deployment,
-                                    part -> Objects.requireNonNull(part.whyAsleep()),
-                                    (first, _) -> first)),
-                    fault.get().orElse(null),
-                    slowWatch.verdicts(),
-                    slowWatch.congestedPeers(),
-                    Release.VERSION,
-                    newestLevel,
-                    certificate.get().orElse(null),
-                    bugsMet());
-        });
+        calls.serve(SURVEY, withFills -> survey(calls, shard -> withFills ? parts(shard) : List.of()));
+        calls.serve(SURVEY_PAGE, page -> survey(calls, shard -> parts(shard, page)));
+    }
+
+    private Survey survey(Calls calls, Function<Integer, List<PartReport>> partsOn) {
+        List<CopyReport> reports =
+                Stream.concat(copies.reports().stream(), copies.unlisted()).toList();
+        List<Integer> led = reports.stream()
+                .filter(report -> report.used() && copies.host(report.shard()) != null)
+                .map(CopyReport::shard)
+                .toList();
+        List<PartReport> parts = calls.answers(led, partsOn).values().stream()
+                .flatMap(List::stream)
+                .toList();
+        return new Survey(
+                reports,
+                parts.stream()
+                        .flatMap(part -> Fill.of(part.deployment(), part.ends()))
+                        .toList(),
+                parts.stream().flatMap(Queries::fullPorts).toList(),
+                parts.stream()
+                        .filter(part -> part.whyAsleep() != null)
+                        .collect(Collectors.toMap(
+                                PartReport::deployment,
+                                part -> Objects.requireNonNull(part.whyAsleep()),
+                                (first, _) -> first)),
+                fault.get().orElse(null),
+                slowWatch.verdicts(),
+                slowWatch.congestedPeers(),
+                Release.VERSION,
+                newestLevel,
+                certificate.get().orElse(null),
+                bugsMet());
     }
 
     private static Status.@Nullable BugsMet bugsMet() {
@@ -242,6 +252,19 @@ public final class Queries {
 
     private List<PartReport> parts(int shard) {
         return look(shard, FILL_PATIENCE, (admin, done) -> done.complete(admin.report()));
+    }
+
+    private List<PartReport> parts(int shard, Page page) {
+        Set<Long> troubled = copies.requireHost(shard).samples().latest().troubled();
+        List<Long> wanted = Stream.concat(
+                        page.deployments().stream(), troubled.stream().limit(MOST_TROUBLED))
+                .distinct()
+                .toList();
+        return look(
+                shard,
+                FILL_PATIENCE,
+                (admin, done) -> done.complete(
+                        wanted.stream().flatMap(id -> admin.report(id).stream()).toList()));
     }
 
     private static Stream<FullPort> fullPorts(PartReport part) {
@@ -255,10 +278,8 @@ public final class Queries {
     }
 
     private static Ends ends(Admin admin, PartOf part) {
-        return admin.report().stream()
-                .filter(report -> report.deployment() == part.deployment())
+        return admin.report(part.deployment())
                 .map(report -> new Ends(report.ends(), report.whyAsleep()))
-                .findAny()
                 .orElse(new Ends(List.of(), null));
     }
 

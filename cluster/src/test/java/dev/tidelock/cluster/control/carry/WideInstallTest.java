@@ -6,7 +6,6 @@ import com.sun.management.ThreadMXBean;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Engine;
-import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.shard.CommittedState;
 import dev.tidelock.model.Part;
 import dev.tidelock.treo.Treo;
@@ -30,11 +29,13 @@ class WideInstallTest {
         Engine engine = CommittedState.empty(part.shard()).lead(1, 0);
         engine.admin().install(part, List.of(), () -> {});
         var _ = engine.turn(0);
-        PartReport first = engine.admin().sample().getFirst();
+        assertThat(engine.admin().sample().parts()).hasSize(1);
 
-        assertThat(engine.admin().sample().getFirst()).isSameAs(first);
+        assertThat(engine.admin().sample().parts()).isEmpty();
         engine.admin().freeze(part.deployment(), true, () -> {});
-        assertThat(engine.admin().sample().getFirst().frozen()).isTrue();
+        assertThat(engine.admin().sample().parts().getFirst().frozen()).isTrue();
+        engine.admin().remove(part.deployment(), () -> {});
+        assertThat(engine.admin().sample().gone()).containsExactly(part.deployment());
     }
 
     private static Part topic(int buffers) {
