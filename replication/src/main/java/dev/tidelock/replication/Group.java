@@ -1,5 +1,6 @@
 package dev.tidelock.replication;
 
+import dev.tidelock.replication.raft.LogReport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -82,6 +83,9 @@ public interface Group extends Appender, AutoCloseable {
     void setShortOfSpace(boolean isShort, long freeBytes);
 
     GroupStatus status();
+
+    /** Fails while the copy's files are not open. */
+    CompletableFuture<LogReport> reportLog();
 
     /** Whether this copy's disk has come to hold all that the others had when it started. Cheap, and never blocks. */
     boolean hasCaughtUp();

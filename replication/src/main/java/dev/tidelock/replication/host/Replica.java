@@ -9,6 +9,7 @@ import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.GroupStatus.Role;
 import dev.tidelock.replication.StateMachine;
+import dev.tidelock.replication.raft.LogReport;
 import dev.tidelock.replication.raft.Members;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.raft.Raft;
@@ -268,6 +269,11 @@ public final class Replica implements Group {
     @Override
     public CompletableFuture<Records> readUnapplied(long afterIndex) {
         return onRun((present, read) -> present.readUnapplied(afterIndex, read));
+    }
+
+    @Override
+    public CompletableFuture<LogReport> reportLog() {
+        return onRun((present, report) -> report.complete(present.report()));
     }
 
     private <T> CompletableFuture<T> onRun(BiConsumer<Run, CompletableFuture<T>> request) {

@@ -5,6 +5,7 @@ import dev.tidelock.replication.Group;
 import dev.tidelock.replication.GroupStatus;
 import dev.tidelock.replication.raft.Host;
 import dev.tidelock.replication.raft.Leader;
+import dev.tidelock.replication.raft.LogReport;
 import dev.tidelock.replication.raft.Message;
 import dev.tidelock.replication.raft.Raft;
 import dev.tidelock.replication.raft.Write;
@@ -186,6 +187,10 @@ final class Run implements Host {
     synchronized GroupStatus status() {
         return raft.status(
                 applier.servingTerm() > 0, applier.appliedIndex(), storage.log().bytesAfter(0));
+    }
+
+    synchronized LogReport report() {
+        return raft.report();
     }
 
     boolean hasCaughtUp() {

@@ -17,6 +17,11 @@ public record History(List<Mark> marks, Position last, Position committed) {
     /** How many marks a snapshot keeps, and a message carries. */
     static final int MAX_MARKS = 512;
 
+    /** As if all of it were known to be committed, which a copy that stops cannot rule out. */
+    public History allCommitted() {
+        return new History(marks, last, last);
+    }
+
     boolean isForkOf(History other) {
         return differsThrough(Long.MAX_VALUE, other)
                 || hasPassedOver(other.committed)

@@ -538,6 +538,11 @@ public final class Raft {
         return new History(log.marksThrough(log.last().index()), log.last(), knownCommit.position());
     }
 
+    public LogReport report() {
+        return new LogReport(
+                history(), log.members(), !putBack && !incomplete && !history().isEmpty());
+    }
+
     String votedFor() {
         return votedFor;
     }

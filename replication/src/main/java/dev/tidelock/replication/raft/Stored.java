@@ -2,6 +2,7 @@ package dev.tidelock.replication.raft;
 
 import com.google.common.primitives.ImmutableIntArray;
 import dev.tidelock.replication.storage.Entry;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,18 @@ public final class Stored {
         marks.clear();
         checksums = ImmutableIntArray.builder();
         lastIndex = 0;
+    }
+
+    public History history() {
+        Position last = snapshot == null ? Position.EMPTY : snapshot.position();
+        NavigableMap<Long, Mark> all = new TreeMap<>(marks);
+        if (snapshot != null) {
+            snapshot.marks().forEach(mark -> all.put(mark.index(), mark));
+        }
+        if (lastIndex > last.index()) {
+            last = new Position(terms.lastEntry().getValue(), lastIndex);
+        }
+        return new History(List.copyOf(all.values()), last, committed);
     }
 
     public void setSnapshot(Checkpoint snapshot) {

@@ -1,10 +1,45 @@
 package dev.tidelock.replication.storage;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What is done to a copy's folder while its {@link Storage} is closed. Nothing that it sets aside is ever deleted. */
 public record CopyFolder(Disk disk, Path directory) {
+    /** What its records say, besides their entries. */
+    public record Contents(
+            String clusterId,
+            long committedTerm,
+            long committedIndex,
+            @Nullable ByteString snapshotLabel) {}
+
+    /**
+     * Reads a copy's folder, or records that were {@linkplain #setRecordsAside set aside}.
+     *
+     * @param reader sees each entry after the snapshot
+     */
+    public Contents read(Consumer<Entry> reader) throws IOException {
+        Path records = hasData() ? data() : directory;
+        if (disk.kind(records.resolve("log")) == Disk.Kind.NOTHING) {
+            return new Contents("", 0, 0, null);
+        }
+        try (var history = new HistoryFile(disk, records);
+                var snapshots = new SnapshotStore(disk, records.resolve("snapshots"));
+                SnapshotFile snapshot = snapshots.openLatest();
+                LogSurvey log = LogSurvey.take(disk, records.resolve("log"), 0, snapshots.index(), reader)) {
+            if (log.damage() != null) {
+                throw new DamagedException(log.damage());
+            }
+            return new Contents(
+                    history.clusterId(),
+                    history.committedTerm(),
+                    history.committedIndex(),
+                    snapshot == null ? null : ByteString.copyFrom(snapshot.label()));
+        }
+    }
+
     /** Whether it holds a copy of another cluster. */
     public boolean isForeignTo(String clusterId) throws IOException {
         if (!hasData()) {

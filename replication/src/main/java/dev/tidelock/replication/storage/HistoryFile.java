@@ -33,6 +33,10 @@ public final class HistoryFile implements Closeable {
         return committedIndex;
     }
 
+    synchronized String clusterId() {
+        return clusterId;
+    }
+
     /** Whether it names another cluster. An id is empty before a cluster is founded, and in folders of releases before 0.4.0. */
     public synchronized boolean isForeignTo(String cluster) {
         return !clusterId.isEmpty() && !cluster.isEmpty() && !clusterId.equals(cluster);

@@ -1,7 +1,6 @@
 package dev.tidelock.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,20 +22,20 @@ class DeadLeaverTest {
                         d -> assertThat(d).contains("of abd+abc"));
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** To b and d, two of the three old members are down, and those may be serving without them. */
     @Test
-    void theOtherTwoElectALeader() {
-        List<String> told = stage.play("crash a c; campaign b; deliver; campaign d; deliver");
+    void theOtherTwoWaitUntilOneOfThoseReturns() {
+        assertNoneElected(stage.play("crash a c; campaign b; deliver; campaign d; deliver"));
 
-        assertThatThrownBy(() -> assertElected(told)).isInstanceOf(AssertionError.class);
+        assertElected(stage.play("start a; start c; deliver; campaign a; deliver; campaign a; deliver"));
     }
 
-    /** Expected to fail too. */
+    /** Its disk may be an old one, and the last test shows what c could do with a vote that it has forgotten. */
     @Test
-    void theLeaderRestartsAndIsElected() {
-        List<String> told = stage.play("crash a c; start a; deliver; campaign a; deliver; campaign a; deliver");
+    void theLeaderThatRestartsWaitsForTheLeaver() {
+        assertNoneElected(stage.play("crash a c; start a; deliver; campaign a; deliver; campaign a; deliver"));
 
-        assertThatThrownBy(() -> assertElected(told)).isInstanceOf(AssertionError.class);
+        assertElected(stage.play("start c; deliver; tick a; deliver; campaign a; deliver; campaign a; deliver"));
     }
 
     @Test
@@ -51,6 +50,10 @@ class DeadLeaverTest {
         stage.play("wipe d; start d; deliver a b d; tick a; deliver a d; drop");
 
         assertElected(stage.play("release; deliver b c"));
+    }
+
+    private static void assertNoneElected(List<String> told) {
+        assertThat(told).noneMatch(line -> line.contains(" leads in term "));
     }
 
     private static void assertElected(List<String> told) {
