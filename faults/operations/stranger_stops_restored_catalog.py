@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A server of a lost cluster cannot stop the cluster into which that one's backup was restored.
 
-Four servers with one seed are lost. Three empty ones start at the first three addresses, and get the backup. Then the
+Four servers are lost. Three empty ones start at the first three addresses, and get the backup. Then the
 fourth old machine boots. A deploy must still work. With --control it stays off.
 """
 
@@ -18,7 +18,7 @@ def case() -> Verdict:
 
         def found(size: int) -> None:
             for server in range(size):
-                c.launch(server, [0], "--expect", 3)
+                c.launch(server, [0, 1, 2])
             require(c.becomes_healthy(size), c.waits())
 
         found(4)
@@ -31,7 +31,7 @@ def case() -> Verdict:
         found(3)
         c.cli("restore", c.root / "backup").check()
         if not control:
-            c.launch(3, [0], "--expect", 3)
+            c.launch(3, [0, 1, 2])
         time.sleep(10)
         say(c.waits())
         deploy = c.try_deploy("next", QUEUE, "--cluster", c.servers[0].address)

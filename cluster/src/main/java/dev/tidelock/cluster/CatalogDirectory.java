@@ -7,7 +7,6 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.control.join.Follower;
-import dev.tidelock.cluster.control.join.RivalWatch;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
@@ -21,8 +20,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
-record CatalogDirectory(MemberConfig config, CatalogView view, Leaders leaders, Copies local, Follower follower)
-        implements Directory {
+record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
     private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
 
     @Override
@@ -36,11 +34,6 @@ record CatalogDirectory(MemberConfig config, CatalogView view, Leaders leaders, 
 
     @Override
     public @Nullable Route closedPort(String connector, String port, @Nullable Operation operation) {
-        if (RivalWatch.mayBeMistake(config, view.get())) {
-            throw Waiting.unavailable(
-                    "nothing has been deployed on this cluster yet. If " + connector
-                            + " was, the only seed has lost its disk and founded a second cluster: start a server of the first");
-        }
         Deployment deployment = view.get().deployments().get(connector);
         if (deployment == null) {
             return null;

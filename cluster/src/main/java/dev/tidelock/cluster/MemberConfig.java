@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen where it listens for other servers, which dial {@link Server#peer}
  * @param founders the {@link Server#peer} addresses of the one to three servers that found the cluster and let others
- *     in; the same on every server. Put them at different sites.
+ *     in; the same on every server. Put them at different sites. One founds only a cluster of itself.
  * @param expectedServers a new cluster makes its shards once this many servers have joined, so that every copy is
  *     placed right the first time; 0 means the founders
  * @param proxy an HTTP CONNECT proxy through which to dial other servers

@@ -13,7 +13,6 @@ import dev.tidelock.cluster.control.join.Adoption;
 import dev.tidelock.cluster.control.join.Follower;
 import dev.tidelock.cluster.control.join.ForeignFolder;
 import dev.tidelock.cluster.control.join.Quarantine;
-import dev.tidelock.cluster.control.join.RivalWatch;
 import dev.tidelock.cluster.control.join.StartCheck;
 import dev.tidelock.cluster.control.level.LevelGuard;
 import dev.tidelock.cluster.load.ClientLocator;
@@ -121,7 +120,6 @@ final class RunningMember implements Member {
 
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);
-        RivalWatch.start(config, transport, view, calls, leaderCalls);
         Controller controller = new Controller(config, view, calls, leaderCalls, leaders, newestLevel);
         Tally tally = new Tally();
         copies = new Copies(
@@ -149,7 +147,7 @@ final class RunningMember implements Member {
         startCheck = new StartCheck(calls, view, follower, copies);
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
-        directory = new CatalogDirectory(config, view, leaders, copies, follower);
+        directory = new CatalogDirectory(view, leaders, copies, follower);
         admin = new AdminDispatcher(
                 self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls, copies.transfers());
 

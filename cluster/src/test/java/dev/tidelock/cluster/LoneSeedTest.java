@@ -8,7 +8,6 @@ import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,23 +44,39 @@ class LoneSeedTest {
     }
 
     @Test
-    void aLoneSeedThatExpectsOthersFoundsNothingAfterLosingItsDisk() throws IOException {
-        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
-            cluster.reconfigure(3, "a1");
-            cluster.start("a1", "b1", "c1");
-            cluster.awaitWhole();
-            cluster.deploy("queue", QUEUE);
-            assertThat(new TestClient(cluster, "queue", "in").put(7)).isEqualTo(TestClient.COMPLETED);
-            cluster.crash("a1", "b1", "c1");
+    void aLoneSeedFoundsNothingAfterLosingItsDiskHoweverManyCallOnIt() throws IOException {
+        try (TestCluster cluster = stoppedWithOneSeed()) {
             cluster.wipe("a1");
 
-            cluster.start("a1", "d1");
+            cluster.start("a1", "d1", "e1");
             Waiting.sleep(LONGER_THAN_A_START);
             assertThat(cluster.folder("a1").resolve("catalog.json.gz")).doesNotExist();
+            assertThatThrownBy(() -> cluster.deploy("other", QUEUE)).isInstanceOf(ClusterException.class);
 
             cluster.start("b1", "c1");
             cluster.awaitWhole();
             assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
+        }
+    }
+
+    @Test
+    void aClusterWithOneSeedStillStarts() {
+        try (TestCluster cluster = stoppedWithOneSeed()) {
+            cluster.start("a1", "b1", "c1");
+
+            cluster.awaitWhole();
+            assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
+        }
+    }
+
+    @Test
+    void oneSeedThatIsNamedTwiceFoundsNothingEither() {
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
+            cluster.reconfigure(0, "a1", "a1");
+            cluster.start("a1", "b1");
+
+            Waiting.sleep(LONGER_THAN_A_START);
+            assertThat(cluster.folder("a1").resolve("catalog.json.gz")).doesNotExist();
         }
     }
 
@@ -90,67 +105,12 @@ class LoneSeedTest {
         }
     }
 
-    @Test
-    void aClusterThatAnEmptiedSeedFoundedStopsWhenAnOldServerReturns() throws IOException {
-        try (TestCluster cluster = foundTwiceAndMeet()) {
-            assertThatThrownBy(() -> cluster.deploy("queue", QUEUE)).hasMessageContaining("by mistake");
-
-            for (String server : List.of("a1", "d1", "e1")) {
-                cluster.crash(server);
-                cluster.wipe(server);
-            }
-            cluster.start("a1");
-            cluster.awaitWhole();
-            assertThat(new TestClient(cluster, "queue", "out").take()).isEqualTo("7");
-        }
-    }
-
-    @Test
-    void anOperatorMayKeepTheSecondCluster() throws IOException {
-        try (TestCluster cluster = foundTwiceAndMeet()) {
-            Backups.recoverAll(cluster);
-            Waiting.sleep(LONGER_THAN_A_START);
-            cluster.deploy("queue", QUEUE);
-            assertThat(new TestClient(cluster, "queue", "in").put(8)).isEqualTo(TestClient.COMPLETED);
-        }
-    }
-
-    @Test
-    void theSecondClusterCallsNoPortUnknownUntilAnOperatorDeploysOnIt() throws IOException {
-        try (TestCluster cluster = foundTwice()) {
-            assertCallsNoPortUnknown(cluster);
-
-            cluster.deploy("other", QUEUE);
-            // Expected to fail, as the README's known issues say.
-            assertThatThrownBy(() -> assertCallsNoPortUnknown(cluster)).isInstanceOf(AssertionError.class);
-        }
-    }
-
-    private TestCluster foundTwice() throws IOException {
-        TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1");
-        cluster.reconfigure(3, "a1");
-        cluster.start("a1", "b1", "c1");
-        cluster.awaitWhole();
+    private TestCluster stoppedWithOneSeed() {
+        TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1");
         cluster.deploy("queue", QUEUE);
         assertThat(new TestClient(cluster, "queue", "in").put(7)).isEqualTo(TestClient.COMPLETED);
         cluster.crash("a1", "b1", "c1");
-        cluster.wipe("a1");
-        cluster.start("a1", "d1", "e1");
-        cluster.awaitWhole();
-        return cluster;
-    }
-
-    private static void assertCallsNoPortUnknown(TestCluster cluster) {
-        for (String server : List.of("a1", "d1", "e1")) {
-            assertThatThrownBy(() -> cluster.member(server).directory().closedPort("queue", "out", null))
-                    .hasMessageContaining("lost its disk");
-        }
-    }
-
-    private TestCluster foundTwiceAndMeet() throws IOException {
-        TestCluster cluster = foundTwice();
-        cluster.start("b1", "c1");
-        Backups.awaitStop(cluster, 0, "by mistake");
+        cluster.reconfigure(3, "a1");
         return cluster;
     }
 }

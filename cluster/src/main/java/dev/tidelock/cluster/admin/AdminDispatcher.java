@@ -426,8 +426,12 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     private void requireCluster() {
         if (!view.known()) {
-            throw Waiting.unavailable("this server "
-                    + quarantine.reason().orElse("has not found its cluster yet: it waits for the founding servers"));
+            throw Waiting.unavailable(
+                    "this server "
+                            + quarantine
+                                    .reason()
+                                    .orElse(
+                                            "has not found its cluster yet: it waits for the founding servers. A new cluster of several servers needs more than one in --seeds"));
         }
     }
 }

@@ -22,7 +22,6 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.deploy.Deployer;
 import dev.tidelock.cluster.control.deploy.Rollouts;
-import dev.tidelock.cluster.control.join.RivalWatch;
 import dev.tidelock.cluster.control.level.Upgrades;
 import dev.tidelock.cluster.control.move.Balancing;
 import dev.tidelock.cluster.control.move.Moves;
@@ -182,10 +181,6 @@ public final class Controller implements Copy.CatalogDuty {
         });
         serve(MEND, (term, request) -> {
             new Mending(term.writer(), term.deployer(), calls, leaders).mend(request);
-            return true;
-        });
-        serve(RivalWatch.REPORT, (term, stranger) -> {
-            term.writer().updateEvenIfStopped(edit -> RivalWatch.stopIfNews(edit, stranger));
             return true;
         });
         serve(RECOVER, (term, _) -> {

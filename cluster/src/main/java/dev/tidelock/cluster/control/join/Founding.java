@@ -33,12 +33,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An empty folder, or one with the catalog's only copy, may be all that is left of a cluster that has grown. Only
  * the command line outlives a disk. So a server trusts such a folder at once only if it {@linkplain
- * MemberConfig#standsAlone stands alone}, and then lets nobody in. Any other first hears from every founder, and a lone
- * founder from all the servers that it expects.
+ * MemberConfig#standsAlone stands alone}, and then lets nobody in. Any other first hears from every founder, and at least one must be
+ * another server. So one seed never founds a cluster of several servers: it could not tell a new one from the loss of its disk.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
     private static final Duration KNOCK_TIMEOUT = Duration.ofSeconds(3);
+    private static final String LONE_SEED =
+            "As the only seed, this server waits for the other servers of its cluster, and founds none."
+                    + " To start a new cluster of several servers, name three of them in every server's --seeds.";
+
     private static final int MANY_SERVERS = 32;
     private static final Duration JOIN_SPREAD_PER_SERVER = Duration.ofMillis(15);
 
@@ -119,6 +123,11 @@ final class Founding {
             var _ = fetch.apply(Set.copyOf(
                     identify(List.of(Follower.anyOf(config.founders()))).values()));
         }
+        if (isInDoubt(view.get())
+                && !config.standsAlone()
+                && config.founders().equals(List.of(config.self().peer()))) {
+            LOG.warn(LONE_SEED);
+        }
         Deadline complain = Deadline.after(Duration.ofSeconds(20));
         Map<String, String> founders = new HashMap<>();
         for (Duration pause = Follower.MIN_RETRY; isInDoubt(view.get()); pause = Follower.backOff(pause)) {
@@ -132,16 +141,16 @@ final class Founding {
                 var _ = calls.background(() -> onIdentified.accept(id));
                 return id;
             }));
-            // Counted before the sources are chosen, so that none with a later catalog counts without being asked.
-            boolean gathered = config.founders().size() > 1 || 1 + knockers.size() >= config.expectedServers();
             Set<String> sources = sources(founders.values(), version);
             Set<String> answered = fetch.apply(Sets.union(sources, members()));
             if (!view.known()) {
                 knock(founders.values().stream()
-                        .filter(id -> config.founders().size() == 1 || !answered.contains(id))
+                        .filter(id -> !answered.contains(id))
                         .toList());
             }
-            if (gathered && answered.containsAll(sources) && founders.keySet().containsAll(config.founders())) {
+            if (answered.containsAll(sources)
+                    && founders.keySet().containsAll(config.founders())
+                    && isBorneOut(founders.values(), answered)) {
                 if (view.known()) {
                     return;
                 } else if (founders.containsValue(transport.serverId())) {
@@ -150,7 +159,7 @@ final class Founding {
             }
             if (complain.passed() && isInDoubt(view.get())) {
                 complain = Deadline.after(Duration.ofMinutes(1));
-                complain(gathered, founders.values(), answered);
+                complain(founders.values(), answered);
             }
             founders.values().retainAll(answered);
             view.awaitAfter(version, pause);
@@ -159,6 +168,13 @@ final class Founding {
             LOG.warn("This cluster has one seed, which would found a second cluster if it lost its disk."
                     + " Restart every server with three in --seeds.");
         }
+    }
+
+    /** A lone seed has no other founder to ask, so it needs the word of all the other members that its folder names. */
+    private boolean isBorneOut(Collection<String> founders, Set<String> answered) {
+        return config.standsAlone()
+                || Set.copyOf(founders).size() > 1
+                || (members().size() > 1 && answered.containsAll(members()));
     }
 
     private boolean isInDoubt(Catalog catalog) {
@@ -186,8 +202,8 @@ final class Founding {
         return sources;
     }
 
-    private void complain(boolean gathered, Collection<String> reached, Set<String> answered) {
-        if (gathered || !reached.contains(transport.serverId())) {
+    private void complain(Collection<String> reached, Set<String> answered) {
+        if (reached.size() < config.founders().size() || !Set.copyOf(reached).equals(Set.of(transport.serverId()))) {
             LOG.warn(
                     "Waiting for the founding servers {}. Reached: {}. Replied: {}. One that is reached and does not reply cannot dial {}, or knows another server with the id {}",
                     config.founders(),
@@ -200,10 +216,7 @@ final class Founding {
                         + " good, restart with --seeds that answer, or with none.");
             }
         } else {
-            LOG.warn(
-                    "As the only seed, waiting for all {} expected servers. Heard from: {}",
-                    config.expectedServers(),
-                    knockers.keySet());
+            LOG.warn(LONE_SEED);
         }
     }
 
