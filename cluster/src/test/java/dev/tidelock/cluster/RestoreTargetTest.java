@@ -1,7 +1,6 @@
 package dev.tidelock.cluster;
 
 import static dev.tidelock.cluster.Backups.QUEUE;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.api.Undeploy;
@@ -28,18 +27,6 @@ class RestoreTargetTest {
 
             cluster.admin().undeploy(new Undeploy("payments", true, true));
             restore.take();
-        }
-    }
-
-    @Test
-    void theBackupsOwnServersAreNoSignOfAMistakenFounding() throws IOException {
-        try (var operator = new Operator(directory)) {
-            String source = operator.catalog().clusterId();
-
-            operator.backUp().take();
-
-            assertThat(operator.catalog().clusterId()).isNotEqualTo(source);
-            assertThat(operator.catalog().history().knowsOf(source)).isTrue();
         }
     }
 }

@@ -184,11 +184,6 @@ public final class Edit {
         }
     }
 
-    /** See {@link History#knowsOf}. */
-    public void noteRival(String otherClusterId) {
-        set(Fact.RIVAL, otherClusterId, version);
-    }
-
     /** See {@link Catalog#whyStopped}. */
     public void stop(String reason) {
         set(Fact.STOPPED, CLUSTER, reason);

@@ -47,7 +47,7 @@ public final class Fact<K extends Comparable<K>, V> {
     /** The ids that the cluster had before it was adopted, oldest first. */
     static final Fact<Whole, List<String>> FORMER_IDS = new Fact<>("formerIds", new TypeReference<>() {});
 
-    /** By the id of another cluster, the version at which it stopped this catalog. */
+    /** By the id of another cluster, the version at which it stopped this catalog. Only 0.5.0 sets and reads it. */
     static final Fact<String, Long> RIVAL = new Fact<>("rival", new TypeReference<>() {});
 
     /** The hashes of {@link ForgottenNames}: by their first digits, the rest of each. */

@@ -95,11 +95,6 @@ public final class History {
                 .toList();
     }
 
-    /** Whether the cluster has had that id, or has been stopped for meeting a server with it. */
-    public boolean knowsOf(String clusterId) {
-        return clusterIds().contains(clusterId) || version(Fact.RIVAL, clusterId) > 0;
-    }
-
     private <K extends Comparable<K>> long version(Fact<K, Long> fact, K key) {
         return catalog.facts().getOr(fact, key, 0L);
     }

@@ -53,7 +53,6 @@ class FactsTest {
         assertThat(history.resumedAt(3)).isEqualTo(7);
         assertThat(history.clusterIds()).containsExactly("first", "second", "third");
         assertThat(history.forkedAt()).isEqualTo(1);
-        assertThat(history.knowsOf("rival")).isTrue();
         assertThat(Pruning.horizon(catalog)).isEqualTo(1);
         assertThat(RestoreMark.in(catalog)).isEqualTo(new RestoreMark("r1", RestoreMark.Stage.LOADING));
         assertThat(RestoreMark.stampIn(catalog)).isEqualTo(MARK + 1);

@@ -191,8 +191,6 @@ public final class Restores {
         if (target.dataShards().isEmpty()) {
             throw Waiting.unavailable("the cluster is still waiting for its servers to join");
         }
-        // Servers of the backup's cluster may yet turn up at this one's addresses.
-        backup.history().clusterIds().forEach(edit::noteRival);
         plan.place(edit, MemoryPlan.ofServer().heapBytes());
         target.deployments().stream().forEach(stopped -> edit.replace(stopped.erasedAs(edit.version())));
         edit.put(new RestoreMark(request.id(), Stage.EMPTYING));
