@@ -45,7 +45,7 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         if (closed == null && deployment.layout().needsConversion()) {
             throw Waiting.unavailable(connector + " is being converted from the format of an earlier release");
         }
-        if (deployment.stage().settled()) {
+        if (deployment.isSettled()) {
             return closed == null
                     ? null
                     : new Route(
@@ -53,10 +53,9 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
                             closed.operation(),
                             deployment.layout().id());
         }
-        Layout other = deployment.other();
-        if (closed != null
-                || (other != null && (other.hasPort(port, operation) || other.closedPort(port, operation) != null))) {
-            throw Waiting.unavailable(connector + " is " + deployment.stage().word());
+        if (deployment.layouts().stream()
+                .anyMatch(layout -> layout.hasPort(port, operation) || layout.closedPort(port, operation) != null)) {
+            throw Waiting.unavailable(connector + " is " + deployment.word());
         }
         return null;
     }
@@ -77,7 +76,7 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
         if (deployment == null) {
             return null;
         }
-        Layout layout = deployment.serving(port);
+        Layout layout = deployment.state().serving(port);
         Layout.PortPlace found = layout.ports().get(port);
         return found == null ? null : work.apply(layout, found);
     }

@@ -10,7 +10,6 @@ import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Undeploy;
-import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,7 +88,8 @@ class AdminAnswersTest {
                     .failsWithin(TestCluster.PATIENCE)
                     .withThrowableThat()
                     .withMessageContaining("--force");
-            assertThat(catalog(cluster, leader).requireDeployed("two").stage()).isEqualTo(Deployment.Stage.RUNNING);
+            assertThat(catalog(cluster, leader).requireDeployed("two").isRunning())
+                    .isTrue();
             assertThat(in.put(2)).isEqualTo(TestClient.COMPLETED);
         }
     }

@@ -9,7 +9,9 @@ import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Why;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Fetching;
 import dev.tidelock.cluster.rpc.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,8 +135,10 @@ class BacklogCopyTest {
                 var _ = meanwhile(() -> await(() -> cluster.admin().undeploy(new Undeploy("long", true)), _ -> true));
 
                 Deployment row = await(
-                        () -> Operator.catalog(cluster, "a1").requireDeployed("long"), each -> each.forced() != null);
-                assertThat(row.stage()).isEqualTo(Deployment.Stage.RETIRING);
+                        () -> Operator.catalog(cluster, "a1").requireDeployed("long"),
+                        each -> each.state() instanceof Fetching state
+                                && state.fetch().isForced());
+                assertThat(row.state()).isInstanceOf(Changing.Switching.class);
             }
             cluster.awaitStatus(status -> status.connectors().isEmpty());
         }

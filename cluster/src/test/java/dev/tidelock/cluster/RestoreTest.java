@@ -18,9 +18,13 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Catalogs;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.DataFolder;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Fetching;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Moving;
+import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.model.PlacementRule;
@@ -174,7 +178,7 @@ class RestoreTest {
 
             cluster.stop("a1");
             Layout after = viewedRow(cluster, "a1").layout();
-            rewindView(cluster, "a1", new Deployment("queue", Deployment.Stage.REPLACING, after, before));
+            rewindView(cluster, "a1", new Deployment("queue", new Changing.Filling(before, after, null)));
             putBack(cluster, "a1", installed ? new String[] {CATALOG} : new String[] {CATALOG, shard});
             cluster.start("a1");
 
@@ -202,7 +206,7 @@ class RestoreTest {
             view.onChange(() -> {
                 Deployment row = view.get().requireDeployed("queue");
                 try {
-                    if (row.stage() == Deployment.Stage.RETIRING) {
+                    if (row.state() instanceof Changing.Switching) {
                         Backups.save(cluster, "backup", shard, "a1");
                         switching.complete(row);
                     }
@@ -243,7 +247,7 @@ class RestoreTest {
             cluster.deploy("queue", QUEUE);
             send(cluster, "move", "a1");
             put(cluster, "queue", 1);
-            var move = new Deployment.Move(cluster.shardLedBy("a1"), cluster.shardLedBy("b1"));
+            var move = new Moving.Trip(cluster.shardLedBy("a1"), cluster.shardLedBy("b1"));
             cluster.stop("a1");
             Layout away = viewedRow(cluster, "a1").layout().moved(move.from(), move.to());
             cluster.start("a1");
@@ -251,10 +255,8 @@ class RestoreTest {
             send(cluster, "move", "b1");
             send(cluster, "move", "a1");
 
-            restartWith(cluster, new Deployment("queue", Deployment.Stage.SETTLING, away, null, move));
-            restartWith(
-                    cluster,
-                    new Deployment("queue", Deployment.Stage.RUNNING, away.moved(move.to(), move.from()), null));
+            restartWith(cluster, new Deployment("queue", new Moving.Settling(away, move, Fetching.Fetch.BEGUN)));
+            restartWith(cluster, new Deployment("queue", new State.Running(away.moved(move.to(), move.from()))));
 
             assertThat(take(cluster, "queue", 1)).isEqualTo("1");
         }
@@ -277,7 +279,7 @@ class RestoreTest {
 
             cluster.stop("a1");
             Layout after = viewedRow(cluster, "a1").layout();
-            rewindView(cluster, "a1", new Deployment("queue", Deployment.Stage.REPLACING, after, before));
+            rewindView(cluster, "a1", new Deployment("queue", new Changing.Filling(before, after, null)));
             putBack(cluster, "a1", shard);
             cluster.start("a1");
             recover(cluster, 0, "a1");

@@ -57,6 +57,9 @@ public interface Admin {
     /** Says how much each end of a part holds, or nothing if the deployment is not here. */
     void count(long deployment, Consumer<List<Stock>> saved);
 
+    /** As {@link #count}, for a part that has its {@link Portion#STOCK} and waits for its clients. Empty for any other. */
+    Optional<List<Stock>> stocked(long deployment);
+
     Space space(long deployment);
 
     /** The definition of a part that is here or is arriving. */

@@ -180,7 +180,10 @@ final class Census {
                 .filter(shard -> Problems.isOutsideSite(catalog, shard))
                 .flatMap(shard -> catalog.deployments().on(shard.id()))
                 .filter(row -> Problems.outsideSite(catalog, row).findAny().isPresent());
-        return Stream.concat(troubled, displaced)
+        Stream<Deployment> changing = catalog.deployments()
+                .unfinished()
+                .filter(row -> Problems.ofChange(row).isPresent());
+        return Streams.concat(troubled, displaced, changing)
                 .filter(row -> page.isLater(row.name()))
                 .flatMap(row -> status(row, false).problems().stream())
                 .distinct()
@@ -407,10 +410,11 @@ final class Census {
                 backlogs.stream().flatMap(backlog -> Problems.heldBack(deployment, backlog).stream()),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
+                Problems.ofChange(deployment).stream(),
                 Problems.outsideSite(catalog, deployment));
         return new Status.ConnectorStatus(
                 deployment.name(),
-                deployment.stage().word(),
+                deployment.word(),
                 ports,
                 fragments.toList(),
                 buffers.toList(),

@@ -5,7 +5,9 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Fetching;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.shard.query.BufferBacklogs;
@@ -63,11 +65,9 @@ final class Inquiry {
             throw new ClusterException(
                     ClusterException.Kind.NOT_FOUND, "connector " + deployment.name() + " has no port '" + port + "'");
         }
-        boolean runs =
-                deployment.stage() == Deployment.Stage.RUNNING || deployment.stage() == Deployment.Stage.RETIRING;
-        if (!runs && deployment.move() == null) {
-            String text = "connector " + deployment.name() + " is "
-                    + deployment.stage().word();
+        if (!deployment.isRunning()
+                && !(deployment.state() instanceof Fetching || deployment.state() instanceof Moving)) {
+            String text = "connector " + deployment.name() + " is " + deployment.word();
             return new Why.Reply(
                     address,
                     List.of(new Why.Cause("structure", deployment.name(), null, text)),

@@ -3,8 +3,10 @@ package dev.tidelock.cluster.admin;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.State;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +17,16 @@ final class Problems {
 
     static String fullPort(Deployment deployment, String port, String cause) {
         return deployment.name() + "/" + port + " turns new clients away: " + cause;
+    }
+
+    /** Of a change that nobody may be waiting for, such as one that a restore brought. */
+    static Optional<String> ofChange(Deployment deployment) {
+        return switch (deployment.state()) {
+            case State.Running running -> Optional.ofNullable(running.mismatch());
+            case Changing.Stranded stranded ->
+                Optional.of("the change to " + deployment.name() + " is stuck: " + stranded.why());
+            default -> Optional.empty();
+        };
     }
 
     /** Running out of places is what the connector asks for, and so no problem. */

@@ -177,7 +177,7 @@ final class Recovery {
     private static Set<String> connectors(Catalog catalog, BiPredicate<String, Integer> test) {
         return catalog.deployments().stream()
                 .filter(row -> !row.keepsNothing())
-                .filter(row -> Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other()))
+                .filter(row -> row.layouts().stream()
                         .flatMap(layout -> layout.shards().stream())
                         .anyMatch(shard -> test.test(row.name(), shard)))
                 .map(Deployment::name)

@@ -194,7 +194,7 @@ public record Catalog(
     /** The connector of that name, unless it was never deployed or has been undeployed. */
     public @Nullable Deployment deployed(String name) {
         Deployment deployment = deployments.get(name);
-        return deployment == null || deployment.stage() == Deployment.Stage.STOPPED ? null : deployment;
+        return deployment == null || deployment.isStopped() ? null : deployment;
     }
 
     /** The names of those that are {@linkplain #deployed deployed}. */

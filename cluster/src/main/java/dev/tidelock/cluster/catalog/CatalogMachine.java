@@ -91,7 +91,7 @@ public final class CatalogMachine implements StateMachine {
     /** A retired layout has no definition. After a restore by 0.4.0, the one under its id may be another connector's. */
     private static Set<Long> layoutsInUse(Catalog catalog, String connector) {
         return Stream.ofNullable(catalog.deployed(connector))
-                .flatMap(row -> Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other())))
+                .flatMap(row -> row.layouts().stream())
                 .filter(layout -> !layout.hasRetired())
                 .map(Layout::id)
                 .collect(Collectors.toSet());

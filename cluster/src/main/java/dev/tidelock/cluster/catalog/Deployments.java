@@ -3,7 +3,6 @@ package dev.tidelock.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -39,7 +38,7 @@ public final class Deployments {
 
         Derived plus(Deployment row) {
             String name = row.name();
-            boolean stopped = row.stage() == Deployment.Stage.STOPPED;
+            boolean stopped = row.isStopped();
             Index<Integer, String> placed = byShard;
             for (int shard : shardsOf(row)) {
                 placed = placed.plus(shard, name);
@@ -47,7 +46,7 @@ public final class Deployments {
             return new Derived(
                     stopped ? deployed : deployed.plus(name),
                     stopped ? byLayout : byLayout.plus(row.layout().id(), name),
-                    row.stage().settled() && !row.layout().needsConversion() ? unfinished : unfinished.plus(name),
+                    isUnfinished(row) ? unfinished.plus(name) : unfinished,
                     row.keepsNothing() ? empty.plus(name) : empty,
                     placed,
                     totals.plus(row));
@@ -69,8 +68,14 @@ public final class Deployments {
                     totals.minus(row));
         }
 
+        private static boolean isUnfinished(Deployment row) {
+            return !row.isSettled()
+                    || row.layout().needsConversion()
+                    || (row.state() instanceof State.Running running && running.mismatch() != null);
+        }
+
         private static Collection<Integer> shardsOf(Deployment row) {
-            return Streams.concat(Stream.of(row.layout()), Stream.ofNullable(row.other()))
+            return row.layouts().stream()
                     .flatMap(layout -> layout.shards().stream())
                     .toList();
         }
@@ -127,7 +132,7 @@ public final class Deployments {
         return name == null ? null : get(name);
     }
 
-    /** Those whose stage is not settled, or whose layout is in an earlier release's format. */
+    /** Those that are not settled, whose layout is in an earlier release's format, or whose last change met a mismatch. */
     public Stream<Deployment> unfinished() {
         return rowsOf(derived().unfinished);
     }

@@ -133,9 +133,9 @@ public final class Footprint {
 
     private static boolean begins(Catalog before, Deployment next) {
         Deployment known = before.deployments().get(next.name());
-        return (known == null || known.stage().settled())
-                && switch (next.stage()) {
-                    case INSTALLING, FREEZING, MOVING -> true;
+        return (known == null || known.isSettled())
+                && switch (next.state()) {
+                    case Deploying.Installing _, Changing.Freezing _, Moving.Sending _ -> true;
                     default -> false;
                 };
     }

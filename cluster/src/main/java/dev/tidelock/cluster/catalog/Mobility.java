@@ -13,8 +13,7 @@ public final class Mobility {
 
     /** The parts that the balancer may move now. */
     public static List<PartPlace> movable(Deployment deployment) {
-        boolean free = deployment.stage() == Deployment.Stage.RUNNING
-                && deployment.layout().keptAt() == null;
+        boolean free = deployment.isRunning() && deployment.layout().keptAt() == null;
         return free ? deployment.layout().parts() : List.of();
     }
 

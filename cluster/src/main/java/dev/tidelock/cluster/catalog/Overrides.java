@@ -75,13 +75,24 @@ public record Overrides(
                         new Progress(progress.count() + dropped, progress.found()));
     }
 
-    /** By the old name of each that is kept, its new one. */
-    public Map<String, String> heirs() {
+    /** The buffers and cells that are kept, in the order of their flags. */
+    public List<String> kept() {
+        return keep.stream().map(entry -> names(entry).getFirst()).toList();
+    }
+
+    /** For those that are kept as {@code OLD=NEW}, the one that gets their items. */
+    public Map<String, String> namedHeirs() {
         Map<String, String> heirs = new LinkedHashMap<>();
         for (String entry : keep) {
-            List<String> names = Splitter.on('=').limit(2).splitToList(entry);
-            heirs.put(names.getFirst(), names.getLast());
+            List<String> names = names(entry);
+            if (names.size() > 1) {
+                heirs.put(names.getFirst(), names.getLast());
+            }
         }
         return heirs;
+    }
+
+    private static List<String> names(String entry) {
+        return Splitter.on('=').limit(2).splitToList(entry);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.ClusterException;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,6 @@ public record RecentCall(
         @Nullable Refusal refusal,
         @Nullable ByteString reply) {
     public static final int KEPT = 256;
-
-    /** What its caller was told. */
-    public record Refusal(ClusterException.Kind kind, String message) {}
 
     /** The oldest first. */
     public static List<RecentCall> in(Catalog catalog) {

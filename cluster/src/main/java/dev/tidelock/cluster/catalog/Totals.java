@@ -2,7 +2,6 @@ package dev.tidelock.cluster.catalog;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -57,7 +56,7 @@ record Totals(TreePMap<Integer, OnShard> shards, long partBytes, int names, long
         for (Layout.PartPlace part : row.layout().parts()) {
             next = next.with(part.shard(), next.on(part.shard()).count(part, sign));
         }
-        if (row.stage() != Deployment.Stage.STOPPED) {
+        if (!row.isStopped()) {
             return next.countParts(row, sign);
         }
         // The number of those that keep nothing is bounded.
@@ -70,13 +69,13 @@ record Totals(TreePMap<Integer, OnShard> shards, long partBytes, int names, long
     private Totals countParts(Deployment row, int sign) {
         Map<Integer, Long> own = Footprint.ofParts(row.layout());
         Map<Integer, Long> bytes = new HashMap<>(own);
-        Stream.ofNullable(row.other())
+        row.layouts().stream()
+                .skip(1)
                 .forEach(other ->
                         Footprint.ofParts(other).forEach((shard, more) -> bytes.merge(shard, more, Long::sum)));
         long all = bytes.values().stream().mapToLong(Long::longValue).sum();
-        Deployment.Move move = row.move();
-        if (move != null) {
-            bytes.merge(move.to(), own.getOrDefault(move.from(), 0L), Long::sum);
+        if (row.state() instanceof Moving move) {
+            bytes.merge(move.trip().to(), own.getOrDefault(move.trip().from(), 0L), Long::sum);
         }
         Totals next = new Totals(shards, partBytes + sign * all, names, nameBytes);
         for (Map.Entry<Integer, Long> part : bytes.entrySet()) {

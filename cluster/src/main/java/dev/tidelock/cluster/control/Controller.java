@@ -21,7 +21,9 @@ import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.deploy.Deployer;
-import dev.tidelock.cluster.control.deploy.Rollouts;
+import dev.tidelock.cluster.control.deploy.LetterReleases;
+import dev.tidelock.cluster.control.deploy.Purges;
+import dev.tidelock.cluster.control.deploy.Undeploys;
 import dev.tidelock.cluster.control.level.Upgrades;
 import dev.tidelock.cluster.control.move.Balancing;
 import dev.tidelock.cluster.control.move.Moves;
@@ -30,6 +32,7 @@ import dev.tidelock.cluster.control.repair.Departures;
 import dev.tidelock.cluster.control.repair.Repairs;
 import dev.tidelock.cluster.control.restore.Mending;
 import dev.tidelock.cluster.control.restore.Restores;
+import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.Absences;
 import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
@@ -137,6 +140,9 @@ public final class Controller implements Copy.CatalogDuty {
             CompletableFuture<Void> checkedViews,
             Roster roster,
             Deployer deployer,
+            Undeploys undeploys,
+            Purges purges,
+            LetterReleases letters,
             Departures departures,
             Moves moves,
             Balancing balancing,
@@ -197,8 +203,8 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 UNDEPLOY,
                 request -> Subject.connector(request.name()),
-                (term, request) -> term.deployer().abandonIfForced(request),
-                (term, request, attempt) -> term.deployer().undeploy(request, attempt.callId()));
+                (term, request) -> term.undeploys().abandonIfForced(request),
+                (term, request, attempt) -> term.undeploys().undeploy(request, attempt.callId()));
         serveChange(
                 DRAIN,
                 request -> Subject.server(request.server()),
@@ -215,13 +221,13 @@ public final class Controller implements Copy.CatalogDuty {
         serveChange(
                 PURGE,
                 request -> Subject.connector(request.connector()),
-                (term, request, attempt) -> term.deployer().purge(request, attempt.callId()));
+                (term, request, attempt) -> term.purges().purge(request, attempt.callId()));
         for (var method : List.of(DEAD_RETRY, DEAD_DROP)) {
             serveChange(
                     method,
                     request -> Subject.connector(request.connector()),
                     (term, request, attempt) ->
-                            term.deployer().release(request, method.equals(DEAD_RETRY), attempt.callId()));
+                            term.letters().release(request, method.equals(DEAD_RETRY), attempt.callId()));
         }
         serveChange(
                 MOVE,
@@ -421,6 +427,9 @@ public final class Controller implements Copy.CatalogDuty {
                 checkedViews,
                 roster,
                 deployer,
+                new Undeploys(writer, deployer, rollouts),
+                new Purges(writer, deployer, rollouts),
+                new LetterReleases(writer, deployer, rollouts),
                 new Departures(writer, view),
                 moves,
                 balancing,

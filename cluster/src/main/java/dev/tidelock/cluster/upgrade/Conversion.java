@@ -1,11 +1,15 @@
 package dev.tidelock.cluster.upgrade;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Deployment.Stage;
+import dev.tidelock.cluster.catalog.Fetching;
+import dev.tidelock.cluster.catalog.Forcing;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
+import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.catalog.Undeploying;
+import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.net.environment.Mutex;
@@ -13,7 +17,6 @@ import dev.tidelock.net.environment.PerServer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,7 +39,7 @@ public final class Conversion {
     public record Step(Deployment row, @Nullable Definition definition) {}
 
     /** Says that only an operator can settle what the data means. */
-    public static final class AmbiguousException extends Exception {
+    static final class AmbiguousException extends Exception {
         private static final long serialVersionUID = 1L;
 
         AmbiguousException(String message) {
@@ -64,25 +67,30 @@ public final class Conversion {
 
     /** The other stages need nothing that a conversion adds, and end in one of these. */
     public static boolean isDue(Deployment row) {
-        return switch (row.stage()) {
-            case RUNNING, STOPPED, FREEZING, STOPPING, FORCING -> row.layout().needsConversion();
-            case THAWING, REPLACING -> row.layout().lineage() == null;
+        return switch (unstranded(row)) {
+            case State.Running _, State.Stopped _, Changing.Freezing _, Undeploying.Stopping _, Forcing.Halting _ ->
+                row.layout().needsConversion();
+            case State.Resuming _, Changing.Filling _ -> row.layout().lineage() == null;
             default -> false;
         };
     }
 
-    public Step next(Deployment row) throws AmbiguousException {
+    private static State unstranded(Deployment row) {
+        return row.state() instanceof Changing.Stranded stranded ? stranded.at() : row.state();
+    }
+
+    public Step next(Deployment row) {
         Layout layout = row.layout();
-        if (row.stage() == Stage.REPLACING) {
-            return new Step(finishChange(row), null);
+        if (unstranded(row) instanceof Changing.Filling change) {
+            return new Step(row.in(finishChange(row.name(), change)), null);
         }
         List<Found> stocks = shards.count(layout);
         boolean doubtful = layout.lineage() == null && !layout.tokenBuffers().isEmpty();
-        if (doubtful && row.stage() == Stage.RUNNING) {
+        if (doubtful && row.isRunning()) {
             // Tokens can be counted only while they stand still. This stage sees to it that they go on afterwards.
-            return new Step(row.at(Stage.THAWING), null);
+            return new Step(row.in(new State.Resuming(layout, null)), null);
         }
-        Outline outline = row.stage() == Stage.STOPPED ? null : outline(layout);
+        Outline outline = row.isStopped() ? null : outline(layout);
         if (outline != null) {
             layout = layout.withTies(outline.ties());
         }
@@ -121,7 +129,7 @@ public final class Conversion {
     private Set<String> withItems(Deployment row, UnrecordedLineage lineage) {
         Layout layout = row.layout();
         try {
-            return lineage.withItems(layout, shards.drain(row), buffer -> shards.items(layout, buffer));
+            return lineage.withItems(layout, shards.drain(layout), buffer -> shards.items(layout, buffer));
         } catch (ClusterException e) {
             // A shard that is merely away is waited for.
             shards.count(layout);
@@ -139,15 +147,15 @@ public final class Conversion {
     }
 
     /** Releases before 0.3 let each new part fire once it was installed. From then on, their change cannot be called off. */
-    private Deployment finishChange(Deployment row) throws AmbiguousException {
-        Layout coming = row.layout();
-        Layout going = Objects.requireNonNull(row.other());
+    private State finishChange(String name, Changing.Filling filling) {
+        Layout coming = filling.next();
+        Layout going = filling.old();
         Set<Integer> installed = shards.order(coming, Orders.LOOK, target -> target).stream()
                 .flatMap(held -> Stream.ofNullable(held.part()))
                 .map(part -> part.origin())
                 .collect(Collectors.toSet());
         if (installed.containsAll(coming.shards())) {
-            return new Deployment(row.name(), Stage.RETIRING, coming, going);
+            return switching(going, coming);
         }
         List<Found> stocks = shards.count(going);
         try {
@@ -158,19 +166,25 @@ public final class Conversion {
             }
             var change = new RecordedChange(going, before, coming, after, Found.stocks(stocks));
             if (coming.parts().getFirst().ties() == null) {
-                return shards.install(row, stocks, change.heirsByName());
+                return switching(going, shards.install(filling, stocks, change.heirsByName()));
             }
             shards.order(coming, Orders.PAUSE, target -> target);
-            return shards.install(row, stocks, change.successors(installed, shards.remains(coming)));
+            return switching(
+                    going, shards.install(filling, stocks, change.successors(installed, shards.remains(coming))));
         } catch (AmbiguousException e) {
             if (!installed.isEmpty()) {
-                throw new AmbiguousException(
+                return new Changing.Stranded(
+                        filling,
                         "an earlier release has changed only some of its parts, and " + e.getMessage()
                                 + ". Let that release finish on the folders from before the upgrade, or use `undeploy --force`");
             }
-            LOG.warn("Calling off the change to {} that an earlier release began: {}", row.name(), e.getMessage());
+            LOG.warn("Calling off the change to {} that an earlier release began: {}", name, e.getMessage());
             shards.order(coming, Orders.REMOVE, target -> target);
-            return new Deployment(row.name(), Stage.THAWING, going, null);
+            return new State.Resuming(going, null);
         }
+    }
+
+    private static State switching(Layout going, Layout coming) {
+        return new Changing.Switching(going, coming, Fetching.Fetch.BEGUN);
     }
 }

@@ -1,8 +1,8 @@
 package dev.tidelock.cluster.upgrade;
 
-import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
+import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.compiler.compare.Succession.Holder;
@@ -18,8 +18,8 @@ public interface Shards {
 
     List<Found> count(Layout layout);
 
-    /** Stops the steps of the row's layout, and counts once nothing is on its way between its parts. */
-    List<Found> drain(Deployment deployment);
+    /** Stops the layout's steps, and counts once nothing is on its way between its parts. */
+    List<Found> drain(Layout layout);
 
     /** What the buffers and cells of parts that have stopped hold, and what is on its way to them. */
     List<Stock> remains(Layout layout);
@@ -27,6 +27,6 @@ public interface Shards {
     /** A buffer's oldest items, as JSON. There are fewer than asked for if they are large. */
     List<String> items(Layout layout, Found buffer);
 
-    /** Installs the parts that a replacement still lacks, and returns its next row. */
-    Deployment install(Deployment replacing, List<Found> stocks, Map<Holder, Holder> heirs);
+    /** Installs the parts that a replacement still lacks, and returns their layout. */
+    Layout install(Changing change, List<Found> stocks, Map<Holder, Holder> heirs);
 }

@@ -8,7 +8,7 @@ import com.google.common.collect.Multiset;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
+import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Match;

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.State;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +197,8 @@ class BalancerTest {
         world.catalog.deployments().stream()
                 .skip(1)
                 .toList()
-                .forEach(deployment -> world.edit(edit -> edit.put(deployment.at(Deployment.Stage.STOPPED))));
+                .forEach(deployment ->
+                        world.edit(edit -> edit.put(deployment.in(State.Stopped.after(deployment.layout(), 0)))));
         String connector =
                 world.catalog.deployments().stream().findFirst().orElseThrow().name();
         world.shares.replaceAll((name, _) -> name.equals(connector) ? 1.0 : 0);
@@ -222,7 +224,8 @@ class BalancerTest {
         world.catalog.deployments().stream()
                 .filter(deployment -> world.shares.getOrDefault(deployment.name(), 0.0) == 0)
                 .toList()
-                .forEach(deployment -> world.edit(edit -> edit.put(deployment.at(Deployment.Stage.STOPPED))));
+                .forEach(deployment ->
+                        world.edit(edit -> edit.put(deployment.in(State.Stopped.after(deployment.layout(), 0)))));
         world.rate = 300;
         world.machineCores = 32;
         world.run(30);

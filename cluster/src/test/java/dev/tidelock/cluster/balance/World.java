@@ -10,6 +10,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.load.ServerLoad;
 import dev.tidelock.cluster.load.Traffic;
 import dev.tidelock.cluster.load.Usage;
@@ -222,7 +223,7 @@ final class World {
     }
 
     void put(String connector, Layout layout) {
-        edit(edit -> edit.put(new Deployment(connector, Deployment.Stage.RUNNING, layout, null)));
+        edit(edit -> edit.put(new Deployment(connector, new State.Running(layout))));
     }
 
     private void deploy(String name, Kind kind, int[] turns) {

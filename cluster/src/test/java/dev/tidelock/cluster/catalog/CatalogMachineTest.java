@@ -3,7 +3,6 @@ package dev.tidelock.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.rpc.Codec;
 import java.io.IOException;
 import java.util.List;
@@ -17,23 +16,26 @@ class CatalogMachineTest {
 
     @Test
     void aDefinitionIsKeptWhileItsConnectorNamesIt() throws IOException {
-        apply(new Deployment("a", Stage.RUNNING, layout(1), null), 1);
-        apply(new Deployment("b", Stage.RUNNING, layout(2), null), 2);
-        apply(new Deployment("a", Stage.REPLACING, layout(3), layout(1)), 3);
+        apply(new Deployment("a", new State.Running(layout(1))), 1);
+        apply(new Deployment("b", new State.Running(layout(2))), 2);
+        apply(new Deployment("a", new Changing.Filling(layout(1), layout(3), null)), 3);
         assertThat(defined()).containsExactlyInAnyOrder(1L, 2L, 3L);
 
-        apply(new Deployment("a", Stage.RUNNING, layout(3), null), 3);
+        apply(new Deployment("a", new State.Running(layout(3))), 3);
         assertThat(defined()).containsExactlyInAnyOrder(2L, 3L);
 
-        apply(new Deployment("b", Stage.STOPPED, layout(2), null), 2);
+        apply(new Deployment("b", new State.Stopped(layout(2), 0, null)), 2);
         assertThat(defined()).containsExactly(3L);
     }
 
     @Test
     void aRetiredLayoutOwnsNoDefinition() throws IOException {
-        apply(new Deployment("restored", Stage.RUNNING, layout(1), null), 1);
-        apply(new Deployment("smoke", Stage.INSTALLING, layout(2), layout(1).erased()), 2);
-        apply(new Deployment("smoke", Stage.RUNNING, layout(2), null), 2);
+        apply(new Deployment("restored", new State.Running(layout(1))), 1);
+        apply(
+                new Deployment(
+                        "smoke", new Deploying.Installing(layout(2), layout(1).erased())),
+                2);
+        apply(new Deployment("smoke", new State.Running(layout(2))), 2);
 
         assertThat(defined()).containsExactlyInAnyOrder(1L, 2L);
     }
@@ -43,7 +45,7 @@ class CatalogMachineTest {
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aRecordCostsNoMoreInALargeCatalog() {
         for (int id = 1; id <= 100_000; id++) {
-            apply(new Deployment("c" + id, Stage.RUNNING, layout(id), null), id);
+            apply(new Deployment("c" + id, new State.Running(layout(id))), id);
         }
         assertThat(machine.catalog().deployments().rows()).hasSize(100_000);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.model.Operation;
 import java.util.ArrayList;
@@ -50,13 +49,12 @@ class DeploymentsTest {
     }
 
     private static void assertAnswersEqualWalks(Deployments all, long version) {
-        List<Deployment> deployed =
-                all.stream().filter(row -> row.stage() != Stage.STOPPED).toList();
+        List<Deployment> deployed = all.stream().filter(row -> !row.isStopped()).toList();
         assertThat(List.copyOf(all.deployed()))
                 .isEqualTo(deployed.stream().map(Deployment::name).toList());
         deployed.forEach(row -> assertThat(all.withLayout(row.layout().id())).isEqualTo(row));
         assertThat(all.unfinished().toList())
-                .isEqualTo(all.stream().filter(row -> !row.stage().settled()).toList());
+                .isEqualTo(all.stream().filter(row -> !row.isSettled()).toList());
         assertThat(all.since(version).rows()).isEqualTo(Maps.filterValues(all.rows(), row -> row.stamp() > version));
         for (int shard : IntStream.rangeClosed(1, SHARDS).toArray()) {
             List<Layout.PartPlace> parts = all.stream()
@@ -73,8 +71,7 @@ class DeploymentsTest {
                             .toList());
             assertThat(all.on(shard).toList())
                     .isEqualTo(all.stream()
-                            .filter(row -> row.layout().part(shard) != null
-                                    || (row.other() != null && row.other().part(shard) != null))
+                            .filter(row -> row.layouts().stream().anyMatch(layout -> layout.part(shard) != null))
                             .toList());
         }
     }
@@ -95,22 +92,20 @@ class DeploymentsTest {
 
     private static Deployment anyRow(String name, long id, Random random) {
         Layout layout = anyLayout(id, random);
-        var running = new Deployment(name, Stage.RUNNING, layout, null);
+        var running = new Deployment(name, new State.Running(layout));
         return switch (random.nextInt(11)) {
-            case 0 -> new Deployment(name, Stage.INSTALLING, layout, null);
-            case 1 -> new Deployment(name, Stage.FREEZING, layout, anyLayout(id + 1, random));
+            case 0 -> new Deployment(name, new Deploying.Installing(layout, null));
+            case 1 -> new Deployment(name, new Changing.Freezing(layout, anyLayout(id + 1, random)));
             case 2 ->
                 new Deployment(
                         name,
-                        Stage.MOVING,
-                        layout,
-                        null,
-                        new Deployment.Move(layout.shards().getFirst(), SHARDS));
+                        new Moving.Sending(
+                                layout, new Moving.Trip(layout.shards().getFirst(), SHARDS), null));
             case 3 ->
-                running.withLayout(layout.withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1))))
-                        .at(Stage.STOPPED);
+                running.in(State.Stopped.after(
+                        layout.withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1))), 0));
             case 4 -> running;
-            default -> running.at(Stage.STOPPED);
+            default -> running.in(State.Stopped.after(running.layout(), 0));
         };
     }
 

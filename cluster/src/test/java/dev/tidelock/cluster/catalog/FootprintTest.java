@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.compiler.place.Planner;
@@ -29,37 +28,38 @@ class FootprintTest {
         edit.put(shard(1, "s0", "s1", "s2"));
         edit.put(shard(2, "s2", "s3", "s4"));
         edit.put(shard(3, "s3", "s4", "s5"));
-        edit.put(new Deployment("first", Stage.RUNNING, first, null));
+        edit.put(new Deployment("first", new State.Running(first)));
     });
 
     @Test
     void aDeployIsRefusedIfAnyServerWithACopyWouldHaveTooMuch() {
-        requireRoom(catalog, new Deployment("next", Stage.INSTALLING, layout(3), null), HEAP);
-        Deployment beside = new Deployment("next", Stage.INSTALLING, layout(2), null);
+        requireRoom(catalog, new Deployment("next", new Deploying.Installing(layout(3), null)), HEAP);
+        Deployment beside = new Deployment("next", new Deploying.Installing(layout(2), null));
         assertThatThrownBy(() -> requireRoom(catalog, beside, HEAP))
                 .hasMessageContainingAll("server s2", "611 MiB", "limit", "500 MiB");
 
-        requireRoom(with(catalog.requireDeployed("first").at(Stage.STOPPED)), beside, HEAP);
+        requireRoom(with(new Deployment("first", State.Stopped.after(first, 0))), beside, HEAP);
     }
 
     @Test
     void aChangeAndAMoveNeedRoomForBothTheirEnds() {
-        assertThatThrownBy(() -> requireRoom(catalog, new Deployment("first", Stage.FREEZING, first, layout(1)), HEAP))
+        assertThatThrownBy(() ->
+                        requireRoom(catalog, new Deployment("first", new Changing.Freezing(first, layout(1))), HEAP))
                 .hasMessageContaining("limit");
 
-        Catalog both = with(new Deployment("next", Stage.RUNNING, layout(3), null));
-        Deployment moving = new Deployment("first", Stage.MOVING, first, null, new Deployment.Move(1, 3));
+        Catalog both = with(new Deployment("next", new State.Running(layout(3))));
+        Deployment moving = new Deployment("first", new Moving.Sending(first, new Moving.Trip(1, 3), null));
         assertThatThrownBy(() -> requireRoom(both, moving, HEAP)).hasMessageContaining("server s3");
     }
 
     @Test
     void whatDoesNotFitCanBeUndeployedAndWhatHasBegunGoesOn() {
         long small = HEAP / 10;
-        requireRoom(catalog, catalog.requireDeployed("first").at(Stage.FORCING), small);
+        requireRoom(catalog, new Deployment("first", new Forcing.Halting(first, false)), small);
 
         Layout next = layout(1);
-        Catalog changing = with(new Deployment("first", Stage.FREEZING, first, next));
-        requireRoom(changing, new Deployment("first", Stage.REPLACING, next, first), small);
+        Catalog changing = with(new Deployment("first", new Changing.Freezing(first, next)));
+        requireRoom(changing, new Deployment("first", new Changing.Filling(first, next, null)), small);
     }
 
     @Test
@@ -87,10 +87,11 @@ class FootprintTest {
         Layout retired = first.withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1)))
                 .retired();
         Catalog used = Catalogs.edited(
-                with(new Deployment("first", Stage.STOPPED, retired, null)),
+                with(new Deployment("first", new State.Stopped(retired, 0, null))),
                 edit -> IntStream.range(0, 5000)
-                        .forEach(number -> edit.put(new Deployment("old" + number, Stage.STOPPED, retired, null))));
-        Deployment small = new Deployment("next", Stage.INSTALLING, layout(1, 1, 0), null);
+                        .forEach(number ->
+                                edit.put(new Deployment("old" + number, new State.Stopped(retired, 0, null)))));
+        Deployment small = new Deployment("next", new Deploying.Installing(layout(1, 1, 0), null));
         requireRoom(used, small, HEAP);
         assertThatThrownBy(() -> requireRoom(used, small, 20 << 20)).hasMessageContaining("5001 undeployed names");
     }
@@ -125,9 +126,9 @@ class FootprintTest {
 
     @Test
     void theContentsOfConnectorsAddUp() {
-        Catalog one = with(new Deployment("first", Stage.RUNNING, layout(1, 1, 300 << 20), null));
-        requireRoom(one, new Deployment("next", Stage.INSTALLING, layout(1, 1, 100 << 20), null), HEAP);
-        Deployment heavy = new Deployment("next", Stage.INSTALLING, layout(1, 1, 300 << 20), null);
+        Catalog one = with(new Deployment("first", new State.Running(layout(1, 1, 300 << 20))));
+        requireRoom(one, new Deployment("next", new Deploying.Installing(layout(1, 1, 100 << 20), null)), HEAP);
+        Deployment heavy = new Deployment("next", new Deploying.Installing(layout(1, 1, 300 << 20), null));
         assertThatThrownBy(() -> requireRoom(one, heavy, HEAP)).hasMessageContaining("limit");
     }
 

@@ -16,13 +16,13 @@ class PruningTest {
     void namesThatKeepNothingGoFromViewsOfEveryAge() {
         Layout marks = Catalogs.layout(1, 1).withClosedPorts(Map.of("PUT in", new Layout.ClosedPort(Operation.PUT, 1)));
         Catalog catalog = Catalogs.edited(Catalogs.crowd(1), edit -> {
-            edit.put(new Deployment("used", Deployment.Stage.STOPPED, marks, null));
-            edit.put(new Deployment("standing", Deployment.Stage.RUNNING, Catalogs.layout(2, 1), null));
+            edit.put(new Deployment("used", new State.Stopped(marks, 0, null)));
+            edit.put(new Deployment("standing", new State.Running(Catalogs.layout(2, 1))));
             edit.setVersion(Subject.connector("standing"), "first");
         });
         List<Catalog> views = new ArrayList<>(List.of(Catalog.EMPTY));
         for (int job = 0; job < JOBS; job++) {
-            var running = new Deployment("job-" + job, Deployment.Stage.RUNNING, Catalogs.layout(job, 1), null);
+            var running = new Deployment("job-" + job, new State.Running(Catalogs.layout(job, 1)));
             catalog = Catalogs.edited(catalog, edit -> {
                 edit.put(running);
                 edit.setVersion(Subject.connector(running.name()), "call");
@@ -31,7 +31,7 @@ class PruningTest {
                 views.add(catalog);
             }
             catalog = Catalogs.edited(catalog, edit -> {
-                edit.put(running.at(Deployment.Stage.STOPPED));
+                edit.put(running.in(State.Stopped.after(running.layout(), 0)));
                 Pruning.review(edit);
             });
         }

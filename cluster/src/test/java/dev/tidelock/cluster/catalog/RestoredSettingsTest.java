@@ -14,7 +14,7 @@ class RestoredSettingsTest {
                 IntStream.range(0, 600).mapToObj(number -> "name" + number).toList();
         Catalog backup = Catalogs.edited(forgetting(names.subList(0, 400)), edit -> {
             edit.setBalancing(false);
-            edit.put(new Deployment(names.getLast(), Deployment.Stage.RUNNING, Catalogs.layout(1, 1), null));
+            edit.put(new Deployment(names.getLast(), new State.Running(Catalogs.layout(1, 1))));
         });
         Catalog restored = Catalogs.edited(forgetting(names.subList(200, 600)), edit -> edit.restoreSettings(backup));
 

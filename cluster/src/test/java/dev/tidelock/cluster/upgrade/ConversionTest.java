@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.carry.Bequest;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
+import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.control.carry.TokensTest;
 import dev.tidelock.cluster.rpc.Method;
@@ -127,14 +128,16 @@ public class ConversionTest {
     void aHalfInstalledChangeThatCannotBeFinishedStopsAndAsks() {
         Layout layout =
                 Layouts.of(1, "", Bequest.define("main(in, out) { fifo1(in, out) }", at("in", "a"), at("out", "b")));
-        var row = new Deployment("c", Deployment.Stage.REPLACING, layout, layout);
-        var absent = new Orders.Held(null);
-        var installed = new Orders.Held(new StoredPart("c", 1, layout.shards().getFirst(), 0, StoredPart.State.FROZEN));
+        var row = new Deployment("c", new Changing.Filling(layout, layout, null));
+        var absent = new Orders.Held(null, null);
+        var installed =
+                new Orders.Held(new StoredPart("c", 1, layout.shards().getFirst(), 0, StoredPart.State.FROZEN), null);
         var shards = new Looking(List.of(installed, absent));
 
-        assertThatThrownBy(() -> new Conversion(shards, _ -> null).next(row))
-                .isInstanceOf(Conversion.AmbiguousException.class)
-                .hasMessageContainingAll("its definition was lost", "undeploy --force");
+        assertThat(new Conversion(shards, _ -> null).next(row).row().state())
+                .isInstanceOfSatisfying(
+                        Changing.Stranded.class,
+                        stranded -> assertThat(stranded.why()).contains("its definition was lost", "undeploy --force"));
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
@@ -173,7 +176,7 @@ public class ConversionTest {
         }
 
         @Override
-        public List<Found> drain(Deployment deployment) {
+        public List<Found> drain(Layout layout) {
             return List.of();
         }
 
@@ -188,7 +191,7 @@ public class ConversionTest {
         }
 
         @Override
-        public Deployment install(Deployment replacing, List<Found> stocks, Map<Holder, Holder> heirs) {
+        public Layout install(Changing change, List<Found> stocks, Map<Holder, Holder> heirs) {
             throw new AssertionError("parts were installed");
         }
     }
@@ -233,7 +236,7 @@ public class ConversionTest {
                         throw new IllegalStateException(e);
                     }
                 })
-                .places();
+                .arrivals();
     }
 
     private static PlacementRule at(String nodes, String site) {

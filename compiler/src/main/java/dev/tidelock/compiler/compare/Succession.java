@@ -56,8 +56,9 @@ public final class Succession {
                     .toList();
         }
 
-        public boolean isNamed(String other) {
-            return name.equals(other) || hasSlotIn(Set.of(other));
+        /** Operators name buffers and cells, never a row, whose name another buffer may have. */
+        public boolean hasSlot(String buffer) {
+            return slots.stream().anyMatch(slot -> slot.name().equals(buffer));
         }
 
         public boolean startsWithTokens() {
@@ -117,6 +118,9 @@ public final class Succession {
 
     private final Set<Holder> keyedHeirs;
 
+    /** For the new buffers of a row that has a tap, whom each serves. */
+    private final Map<String, String> purposes = new HashMap<>();
+
     public Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan) {
         this(before, oldPlan, after, newPlan, false);
     }
@@ -124,7 +128,8 @@ public final class Succession {
     private Succession(Connector before, Plan oldPlan, Connector after, Plan newPlan, boolean early) {
         Set<String> commonPorts = Set.copyOf(Sets.intersection(portNames(before), portNames(after)));
         old = new Holders(early ? before : Taps.movedAside(before, commonPorts), oldPlan, commonPorts, early);
-        next = new Holders(early ? after : Taps.movedAside(after, commonPorts), newPlan, commonPorts, early);
+        Connector untapped = early ? after : Taps.movedAside(after, commonPorts);
+        next = new Holders(untapped, newPlan, commonPorts, early);
         pairing = new Pairing(old.profiles, next.profiles);
         circuits = new DisjointSets(old.circuitLimit + next.circuitLimit);
         for (Profile profile : next.profiles) {
@@ -155,6 +160,12 @@ public final class Succession {
                     heir == null ? Position.WITHIN : zone.of(profile, heir)));
         }
         matchDeadLetters(old.deadLetters, next.deadLetters);
+        if (!untapped.equals(after)) {
+            for (Profile profile : new Holders(after, newPlan, commonPorts, false).profiles) {
+                String purpose = profile.takes().describe(ports);
+                profile.holder().slots().forEach(slot -> purposes.put(slot.name(), purpose));
+            }
+        }
     }
 
     /** With the very heirs that release 0.2 chose. */
@@ -169,6 +180,18 @@ public final class Succession {
 
     public List<Match> matches() {
         return matches;
+    }
+
+    /** Whom one buffer of a match's heir serves. Those behind a tap do not serve its readers. */
+    public String purpose(Match match, Slot slot) {
+        return purposes.getOrDefault(slot.name(), match.remark());
+    }
+
+    /** Whether a holder of either connector is called so, and has no such buffer. */
+    public boolean namesRow(String name) {
+        return Stream.concat(old.profiles.stream(), next.profiles.stream())
+                .map(Profile::holder)
+                .anyMatch(holder -> holder.name().equals(name) && !holder.hasSlot(name));
     }
 
     /** Whether later items of a holder's writers, or else of new ones, could reach one of its readers before its own. */
@@ -237,7 +260,7 @@ public final class Succession {
         return holders(old.beyond(oldProfiles(chosen)));
     }
 
-    /** The new holder of that name, if it can hold what the old one does, puts can reach it and it takes over from none. */
+    /** The new holder with that buffer or cell, if it can hold what the old one does, puts can reach it and it takes over from none. */
     public Optional<Holder> vacant(Holder before, String name) {
         List<String> sorts =
                 oldProfiles(before::equals).stream().map(Profile::sort).toList();
@@ -245,7 +268,7 @@ public final class Succession {
                 .filter(profile -> before.kind() == End.Kind.CELL || sorts.contains(profile.sort()))
                 .filter(profile -> profile.circuit() == NO_CIRCUIT && pairing.partner(profile) == null)
                 .map(Profile::holder)
-                .filter(holder -> holder.kind() == before.kind() && holder.isNamed(name))
+                .filter(holder -> holder.kind() == before.kind() && holder.hasSlot(name))
                 .findAny();
     }
 

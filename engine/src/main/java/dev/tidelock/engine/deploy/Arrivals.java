@@ -91,6 +91,11 @@ public final class Arrivals {
                 .findAny();
     }
 
+    /** The part, if it has its stock and waits for its clients' state. */
+    public Optional<PartStore> stocked(long deployment) {
+        return Optional.ofNullable(filling.get(deployment)).filter(part -> part.stage() == Stage.STOCKED);
+    }
+
     public Optional<Part> definition(long deployment) {
         return Optional.ofNullable(filling.get(deployment)).map(PartStore::part);
     }

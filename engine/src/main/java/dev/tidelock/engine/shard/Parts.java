@@ -380,6 +380,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public Optional<List<Stock>> stocked(long deployment) {
+        return arrivals.stocked(deployment).map(Stocks::count);
+    }
+
+    @Override
     public void chunks(long deployment, boolean withItems, Consumer<Set<Chunk>> saved) {
         AssembledPart part = parts.get(deployment);
         Set<Chunk> chunks = new HashSet<>();

@@ -27,10 +27,11 @@ import java.util.stream.Stream;
 
 /** Decides, for each buffer and cell of a changed connector, whether its contents are kept, start afresh or forbid the change. */
 final class CarryOver {
+    private static final String DROP = "--drop '%s'";
+
     /** The holders whose contents, or lack of any, go to their heirs. */
     final List<Match> kept = new ArrayList<>();
 
-    final List<String> destinations = new ArrayList<>();
     final List<String> restarts = new ArrayList<>();
     final List<String> losses = new ArrayList<>();
 
@@ -40,7 +41,7 @@ final class CarryOver {
     final Lineage present;
 
     /** The matches whose items go to their heirs. */
-    private final List<Match> carried = new ArrayList<>();
+    final List<Match> carried = new ArrayList<>();
 
     /** Empty holders among items, whose own tokens are out while the change gives them others or none. */
     private final List<Match> lenders = new ArrayList<>();
@@ -52,11 +53,15 @@ final class CarryOver {
     private final Function<Holder, List<Stock>> stocks;
     private final ItemHistories itemHistories;
 
-    /** See {@link Overrides#heirs}. */
-    private final Map<String, String> chosenHeirs;
+    /** See {@link Overrides#kept}. */
+    private final List<String> keptByOperator;
+
+    /** See {@link Overrides#namedHeirs}. */
+    private final Map<String, String> namedHeirs;
 
     CarryOver(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Overrides overrides) {
-        this.chosenHeirs = overrides.heirs();
+        this.keptByOperator = overrides.kept();
+        this.namedHeirs = overrides.namedHeirs();
         this.succession = succession;
         this.stocks = stocks;
         this.itemHistories = new ItemHistories(succession, past, stocks);
@@ -111,30 +116,33 @@ final class CarryOver {
         Map<String, Set<EditKind>> pasts = present.pastsOfLetters();
         matches.forEach((holder, match) -> {
             Holder heir = match.heir();
-            Position position = isKept(holder) ? match.position().cleared() : match.position();
-            boolean barred = position.isPartway(Set.of()) || (!isKept(holder) && succession.lacksPartners(match));
-            boolean someStay = barred;
             for (Succession.Slot slot : holder.slots()) {
                 String name = slot.name();
+                boolean waived = keptByOperator.contains(name);
+                Position position = waived ? match.position().cleared() : match.position();
+                boolean barred = position.isPartway(Set.of()) || (!waived && succession.lacksPartners(match));
                 Lineage.Suspects own = present.suspectsIn(name);
-                someStay |= position.isPartway(Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of())));
+                Set<EditKind> past = Lineage.ofLetter(own.past(), pasts.getOrDefault(name, Set.of()));
+                if (heir != null && (barred || position.isPartway(past))) {
+                    notes.accept("any dead letters from %s%s could not be retried afterwards [--keep '%s']"
+                            .formatted(
+                                    Difference.called(holder.kind(), name),
+                                    barred ? "" : " that may be older than an earlier change",
+                                    name));
+                }
                 if (heir == null || barred) {
                     heirs.put(name, Lineage.GONE);
                     continue;
                 }
-                if (!heir.slots().equals(holder.slots())) {
+                String named = namedHeirs.get(name);
+                if (named != null && heir.hasSlot(named)) {
+                    heirs.put(name, named);
+                } else if (!heir.slots().equals(holder.slots())) {
                     heirs.put(name, heir.slots().getFirst().name());
-                    heirs.remove(name, name);
                 }
+                heirs.remove(name, name);
                 positions.put(name, position);
                 suspects.put(name, own);
-            }
-            if (heir != null && someStay) {
-                notes.accept("any dead letters from %s%s could not be retried afterwards [--keep '%s']"
-                        .formatted(
-                                name(holder),
-                                barred ? "" : " that may be older than an earlier change",
-                                holder.name()));
             }
         });
         positions.values().removeIf(Position.APART::equals);
@@ -178,23 +186,21 @@ final class CarryOver {
         Holder heir = match.heir();
         String holds = holds(before);
         String objection = succession.hasAllCredits(match, contents(before)) ? null : itemHistories.objection(match);
-        Optional<String> renamed = chosenHeir(before).filter(name -> !before.isNamed(name));
-        if (renamed.isPresent() && (heir == null || !heir.isNamed(renamed.get()))) {
-            losses.add(holds + ", and the new connector has no " + renamed.get() + " that is free for them");
+        Optional<String> missing = namedHeirs(before)
+                .filter(name -> heir == null || !heir.hasSlot(name))
+                .findFirst();
+        if (missing.isPresent()) {
+            losses.add(holds + ", and the new connector has no " + missing.get() + " that is free for them");
         } else if (heir == null) {
-            losses.add("%s, and %s [--keep '%s=NEW' or --drop '%<s']".formatted(holds, match.remark(), before.name()));
+            losses.add("%s, and %s [%s or %s]"
+                    .formatted(holds, match.remark(), flags("--keep '%s=NEW'", before), flags(DROP, before)));
         } else if (!fits(match)) {
-            losses.add("%s, more than its new capacity [--drop '%s']".formatted(holds, before.name()));
+            losses.add("%s, more than its new capacity [%s]".formatted(holds, flags(DROP, before)));
         } else if (objection != null && !isKept(before)) {
             object(before, objection);
         } else if (reseeded && !isKept(before)) {
-            object(
-                    before,
-                    "would start with " + Inheritance.items(heir.initial()) + " in place of " + before.initial());
+            object(before, "would start with " + Difference.items(heir.initial()) + " in place of " + before.initial());
         } else {
-            boolean stays = heir.name().equals(match.before().name());
-            String verb = (stays ? "stay" : "move") + (contents(match.before()) == 1 ? "s" : "");
-            destinations.add(holds + ", which " + verb + (stays ? "" : " to " + heir.name()) + ", " + match.remark());
             kept.add(match);
             carried.add(match);
         }
@@ -202,23 +208,27 @@ final class CarryOver {
 
     private Match withChosenHeir(Match match) {
         Holder before = match.before();
-        return chosenHeir(before)
-                .filter(name -> match.heir() == null || !before.isNamed(name))
+        Holder paired = match.heir();
+        // One that has no successor may go to its namesake.
+        return Stream.concat(
+                        namedHeirs(before),
+                        keptByOperator.stream().filter(name -> paired == null && before.hasSlot(name)))
+                .findFirst()
                 .flatMap(name -> succession.vacant(before, name))
                 .filter(heir -> kept.stream().noneMatch(other -> heir.equals(other.heir())))
                 .map(match::withHeir)
                 .orElse(match);
     }
 
-    private Optional<String> chosenHeir(Holder holder) {
-        return chosenHeirs.entrySet().stream()
-                .filter(entry -> holder.isNamed(entry.getKey()))
-                .map(Map.Entry::getValue)
-                .findFirst();
+    private Stream<String> namedHeirs(Holder holder) {
+        return namedHeirs.keySet().stream().filter(holder::hasSlot).map(namedHeirs::get);
     }
 
+    /** Whether an operator has spoken for all its items. A flag speaks only for the buffer that it names. */
     private boolean isKept(Holder holder) {
-        return chosenHeir(holder).isPresent();
+        return keptByOperator.stream().anyMatch(holder::hasSlot)
+                && stocks.apply(holder).stream()
+                        .allMatch(stock -> stock.items() == 0 || keptByOperator.contains(stock.name()));
     }
 
     private void object(Holder holder, String objection) {
@@ -227,7 +237,14 @@ final class CarryOver {
     }
 
     private static String flags(Holder holder) {
-        return " [--keep '%s' or --drop '%<s']".formatted(holder.name());
+        return " [%s or %s]".formatted(flags("--keep '%s'", holder), flags(DROP, holder));
+    }
+
+    /** One for each buffer of a row, since its items may move on before the command is repeated. */
+    private static String flags(String flag, Holder holder) {
+        return holder.slots().reversed().stream()
+                .map(slot -> flag.formatted(slot.name()))
+                .collect(Collectors.joining(" "));
     }
 
     /** Tokens that come back would be too many. That does not matter where none are to be left. */
@@ -295,7 +312,7 @@ final class CarryOver {
     }
 
     private void restart(Holder heir) {
-        restarts.add(name(heir) + " starts afresh, with " + Inheritance.items(heir.initial()));
+        restarts.add(name(heir) + " starts afresh, with " + Difference.items(heir.initial()));
     }
 
     private boolean fits(Match match) {
@@ -317,10 +334,10 @@ final class CarryOver {
     }
 
     private String holds(Holder holder) {
-        return Inheritance.holds(holder.kind(), holder.name(), contents(holder));
+        return name(holder) + (holder.slots().size() > 1 ? " hold " : " holds ") + Difference.items(contents(holder));
     }
 
     private static String name(Holder holder) {
-        return Inheritance.called(holder.kind(), holder.name());
+        return Difference.called(holder);
     }
 }

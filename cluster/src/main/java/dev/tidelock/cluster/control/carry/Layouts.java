@@ -9,6 +9,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.place.Planner;
+import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 /** Boils a plan down to what every server keeps of it. */
 public final class Layouts {
     /** Names an end within a connector. */
-    record EndName(End.Kind kind, String name) {}
+    record EndName(End.Kind kind, String name) {
+        static EndName of(Stock stock) {
+            return new EndName(stock.kind(), stock.name());
+        }
+    }
 
     private record Node(Layout.Place place, int index) {}
 
@@ -76,9 +81,9 @@ public final class Layouts {
     }
 
     /** The ports among the stocks, each kept where it is found. */
-    public static Map<String, Layout.ClosedPort> closedPorts(List<Inheritance.Found> stocks) {
+    public static Map<String, Layout.ClosedPort> closedPorts(List<Found> stocks) {
         Map<String, Layout.ClosedPort> closed = new LinkedHashMap<>();
-        for (Inheritance.Found found : stocks) {
+        for (Found found : stocks) {
             End.Kind kind = found.stock().kind();
             if (kind.port()) {
                 Operation operation = operation(kind);

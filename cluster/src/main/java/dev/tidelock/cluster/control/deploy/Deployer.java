@@ -1,26 +1,28 @@
 package dev.tidelock.cluster.control.deploy;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Port;
-import dev.tidelock.cluster.api.Purge;
-import dev.tidelock.cluster.api.Undeploy;
+import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Deployment.Stage;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.ForgottenNames;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.catalog.RestoreMark;
+import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.carry.Difference;
+import dev.tidelock.cluster.control.carry.Found;
 import dev.tidelock.cluster.control.carry.Inheritance;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.cluster.control.place.Geography;
+import dev.tidelock.cluster.control.rollout.Refusals;
+import dev.tidelock.cluster.control.rollout.Rollout;
+import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Roster;
@@ -29,7 +31,6 @@ import dev.tidelock.compiler.Plan;
 import dev.tidelock.compiler.PlanException;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.model.Connector;
-import dev.tidelock.model.NearNames;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Settings;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers deploy and undeploy at the catalog's leader. Requests about one name take turns; others run together. */
+/** Answers `deploy` at the catalog's leader, and places connectors for other calls. Calls about one name take turns; others run together. */
 public final class Deployer {
     private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
@@ -99,8 +100,12 @@ public final class Deployer {
             Deployment running = writer.committed().deployed(request.name());
             if (running != null && isSame(running.layout(), digest)) {
                 // Its caller now counts on this connector, so an earlier call that is still on its way must not act.
-                writer.update(
-                        edit -> edit.setVersion(Subject.connector(request.name()), Long.toString(edit.version())));
+                writer.update(edit -> {
+                    edit.setVersion(Subject.connector(request.name()), Long.toString(edit.version()));
+                    if (running.state() instanceof State.Running state && state.mismatch() != null) {
+                        edit.put(running.in(new State.Running(running.layout())));
+                    }
+                });
             } else if (running == null || request.confirm()) {
                 return Optional.empty();
             }
@@ -117,12 +122,12 @@ public final class Deployer {
         }
         // Only rules can cut a region, and so give its other nodes a choice of sites.
         Set<String> remoteSites = request.placement().isEmpty() ? Set.of() : geography.remoteSites();
-        List<Inheritance.Found> stocks = running == null ? null : glance(request, running.layout());
+        List<Found> stocks = running == null ? null : glance(request, running.layout());
         // A backlog is not copied merely to even out the shards.
         List<Integer> withBacklogs = Stream.ofNullable(stocks)
                 .flatMap(List::stream)
                 .filter(found -> found.stock().diskBytes() > 0)
-                .map(Inheritance.Found::shard)
+                .map(Found::shard)
                 .toList();
         var recipe = new Recipe(
                 name,
@@ -148,87 +153,17 @@ public final class Deployer {
             Deployment before = edit.base().deployments().get(name);
             edit.put(
                     running == null
-                            ? new Deployment(name, Stage.INSTALLING, layout, before == null ? null : before.layout())
-                            : new Deployment(name, Stage.FREEZING, running.layout(), layout));
+                            ? new Deployment(
+                                    name, new Deploying.Installing(layout, before == null ? null : before.layout()))
+                            : new Deployment(name, new Changing.Freezing(running.layout(), layout)));
             attempt.noteWork(edit, difference);
         });
-        rollouts.finish(name);
+        List<String> decided = rollouts.finish(name)
+                .map(heirs -> Difference.asDecided(difference, heirs))
+                .orElse(difference);
         Layout layout = writer.committed().requireDeployed(name).layout();
         LOG.info("Deployed {} on shards {}", name, layout.shards());
-        return reply(request, layout, true, true, difference);
-    }
-
-    /** An install or a copy that cannot end would otherwise hold the name for ever. */
-    public void abandonIfForced(Undeploy request) {
-        String name = request.name();
-        if (request.force()) {
-            rollouts.giveUpCopy(request);
-            writer.update(edit -> {
-                Deployment stuck = edit.base().deployments().get(name);
-                Layout coming = stuck == null ? null : stuck.coming();
-                if (stuck != null
-                        && coming != null
-                        && (stuck.stage() == Stage.INSTALLING || rollouts.isStranded(name))) {
-                    edit.put(new Deployment(name, Stage.ABANDONING, coming, stuck.going()));
-                }
-            });
-        }
-    }
-
-    public Undeploy.Reply undeploy(Undeploy request, String callId) {
-        String name = request.name();
-        abandonIfForced(request);
-        return whenSettled(name, () -> {
-            // A repeat, after a lost answer, finds it stopped.
-            Deployment known = writer.committed().deployments().get(name);
-            if (known == null || known.stage() != Stage.STOPPED) {
-                stop(request);
-            } else if (request.forget() && !request.force() && !known.keepsNothing()) {
-                Rollout.requireDone(name, rollouts.glance(name, known.layout()));
-            }
-            long dropped = request.force() ? tellDropped(row(name), callId) : 0;
-            if (request.forget() && !row(name).keepsNothing()) {
-                forget(row(name));
-            }
-            return new Undeploy.Reply(name, dropped);
-        });
-    }
-
-    private void stop(Undeploy request) {
-        String name = request.name();
-        Deployment running = writer.committed().requireDeployed(name);
-        List<Inheritance.Found> stocks = rollouts.glance(name, running.layout());
-        Deployment ending = request.force() ? running.at(Stage.FORCING) : running.stopping(request.forget());
-        if (!request.force()) {
-            Rollout.requireStoppable(ending, stocks);
-        }
-        writer.update(edit -> edit.put(ending));
-        LOG.info("Undeployed {}, dropping {} items", name, rollouts.finish(name));
-    }
-
-    private void forget(Deployment stopped) {
-        String name = stopped.name();
-        writer.update(edit -> {
-            ForgottenNames.add(edit, name);
-            edit.put(stopped.forgetting());
-        });
-        rollouts.finish(name);
-        LOG.info("Forgot {}", name);
-    }
-
-    private Deployment row(String name) {
-        return Objects.requireNonNull(writer.committed().deployments().get(name));
-    }
-
-    /** The count is news to the first call that is answered after the loss, and to its repeats. Others dropped nothing. */
-    private long tellDropped(Deployment stopped, String callId) {
-        if (stopped.toldTo() != null) {
-            return stopped.toldTo().equals(callId) ? stopped.dropped() : 0;
-        }
-        if (stopped.dropped() > 0) {
-            writer.update(edit -> edit.put(stopped.withToldTo(callId)));
-        }
-        return stopped.dropped();
+        return reply(request, layout, true, true, decided);
     }
 
     /** A deploy puts back a definition that was lost. */
@@ -246,103 +181,32 @@ public final class Deployer {
                 present == null ? Overrides.NONE : present.overrides().spent(dropped(name)));
     }
 
-    /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
-    public Purge.Reply purge(Purge request, String callId) {
-        String name = request.connector();
-        return whenSettled(name, () -> {
-            Layout running = writer.committed().requireDeployed(name).layout();
-            // A repeat, after a lost answer, must not drop what has come since.
-            if (earlierTry(running, callId) == null) {
-                requirePurgeable(running, request);
-                var _ = rollouts.glance(name, running);
-                placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
-            }
-            long dropped = progress(name).count();
-            LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
-            return new Purge.Reply(name, request.buffer(), dropped);
-        });
-    }
-
-    /** Each run of letters takes a change, as a purge does. A repeat goes on from the last that took effect. */
-    public Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
-        String name = request.connector();
-        return whenSettled(name, () -> {
-            Overrides earlier =
-                    earlierTry(writer.committed().requireDeployed(name).layout(), callId);
-            if (earlier != null && earlier.progress().found().isEmpty()) {
-                throw new ClusterException(
-                        ClusterException.Kind.UNCERTAIN,
-                        "a server of an earlier release has moved some of the letters; `dead list` shows which are left");
-            }
-            Overrides.Progress before = earlier == null ? Overrides.Progress.NONE : progress(name);
-            var chosen = new ChosenLetters(request.ids(), before.found(), retry);
-            long done = before.count();
-            while (true) {
-                Layout running = writer.committed().requireDeployed(name).layout();
-                List<Overrides.Letter> letters = chosen.next(running, rollouts.letters(running));
-                if (letters.isEmpty()) {
-                    LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
-                    return chosen.outcome(done, rollouts.letters(running));
-                }
-                var progress = new Overrides.Progress(done, chosen.found());
-                try {
-                    rollouts.settle(name);
-                    var _ = rollouts.glance(name, running);
-                    placeAgain(name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters, progress));
-                    done += dropped(name);
-                } catch (ClusterException e) {
-                    // A refusal would deny what has been done, so these letters count among those that stayed.
-                    if (done == 0 || e.kind() == ClusterException.Kind.UNAVAILABLE) {
-                        throw e;
-                    }
-                    LOG.warn("{} dead letters of {} stay: {}", letters.size(), name, e.getMessage());
-                }
-            }
-        });
-    }
-
     /** Null unless that call made the running layout. */
-    private @Nullable Overrides earlierTry(Layout running, String callId) {
+    @Nullable
+    Overrides earlierTry(Layout running, String callId) {
         Definition present = writer.definition(running.id());
         return present != null && callId.equals(present.overrides().purge()) ? present.overrides() : null;
     }
 
     /** Of the call that made the running layout, with what that change dropped. */
-    private Overrides.Progress progress(String name) {
+    Overrides.Progress progress(String name) {
         Definition present = writer.definition(
                 writer.committed().requireDeployed(name).layout().id());
         return Objects.requireNonNull(present).overrides().spent(dropped(name)).progress();
     }
 
-    private long dropped(String name) {
+    long dropped(String name) {
         return Objects.requireNonNull(
                         writer.committed().requireDeployed(name).layout().lineage())
                 .dropped();
     }
 
-    private static void requirePurgeable(Layout running, Purge request) {
-        String buffer = request.buffer();
-        List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
-        if (!buffers.contains(buffer)) {
-            throw new ClusterException(
-                    ClusterException.Kind.NOT_FOUND,
-                    request.connector() + " has no buffer '" + buffer + "'"
-                            + NearNames.suggest(buffer, buffers.stream()));
-        }
-        if (running.tokenBuffers().contains(buffer)
-                && !Objects.requireNonNull(running.lineage()).stranded().contains(buffer)) {
-            throw new ClusterException(
-                    ClusterException.Kind.REFUSED,
-                    "buffer " + buffer + " holds only the connector's own tokens, without which it would stop");
-        }
-    }
-
-    private void placeAgain(String name, @Nullable String server, Overrides overrides) {
+    void placeAgain(String name, @Nullable String server, Overrides overrides) {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition definition = writer.definition(running.id());
         if (definition == null) {
             ClusterException lost = Waiting.unavailable("its definition was lost when the catalog was recovered");
-            throw overrides.purge() == null ? Rollout.cannotMove(name, lost) : Rollout.cannotStop(name, lost);
+            throw overrides.purge() == null ? Refusals.cannotMove(name, lost) : Refusals.cannotStop(name, lost);
         }
         var recipe = new Recipe(
                 name,
@@ -356,9 +220,8 @@ public final class Deployer {
                 true);
         writer.update(edit -> edit.put(new Deployment(
                 name,
-                Stage.FREEZING,
-                running,
-                place(edit, recipe, running.withKeptAt(server)).layout())));
+                new Changing.Freezing(
+                        running, place(edit, recipe, running.withKeptAt(server)).layout()))));
         rollouts.finish(name);
     }
 
@@ -412,7 +275,7 @@ public final class Deployer {
     }
 
     /** If a shard does not answer, the difference can still be shown, but the change is not begun. */
-    private @Nullable List<Inheritance.Found> glance(Deploy request, Layout running) {
+    private @Nullable List<Found> glance(Deploy request, Layout running) {
         try {
             return rollouts.glance(request.name(), running);
         } catch (ClusterException e) {
@@ -423,7 +286,7 @@ public final class Deployer {
         }
     }
 
-    private List<String> difference(Layout running, Placed next, @Nullable List<Inheritance.Found> stocks) {
+    private List<String> difference(Layout running, Placed next, @Nullable List<Found> stocks) {
         Definition after = next.definition();
         Definition before = writer.definitionBefore(running, next.layout(), after);
         List<String> lines = new ArrayList<>(

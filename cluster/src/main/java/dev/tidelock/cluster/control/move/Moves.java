@@ -9,11 +9,13 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Layout.PartPlace;
 import dev.tidelock.cluster.catalog.Mobility;
+import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.deploy.Deployer;
-import dev.tidelock.cluster.control.deploy.DiskRoom;
-import dev.tidelock.cluster.control.deploy.Rollout;
-import dev.tidelock.cluster.control.deploy.Rollouts;
+import dev.tidelock.cluster.control.rollout.Capacity;
+import dev.tidelock.cluster.control.rollout.DiskRoom;
+import dev.tidelock.cluster.control.rollout.Refusals;
+import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.Attempt;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.cluster.control.term.Roster;
@@ -200,10 +202,7 @@ public final class Moves {
         try {
             writer.update(edit -> edit.put(new Deployment(
                     name,
-                    Deployment.Stage.MOVING,
-                    edit.base().requireDeployed(name).layout(),
-                    null,
-                    new Deployment.Move(from, to))));
+                    new Moving.Sending(edit.base().requireDeployed(name).layout(), new Moving.Trip(from, to), null))));
         } catch (RuntimeException e) {
             rollouts.room.release(name);
             throw e;
@@ -222,7 +221,7 @@ public final class Moves {
         try {
             List<Space> spaces = calls.all(
                     shards, shard -> leaders.call(shard, Exports.SPACE, new Queries.PartOf(shard, id), LOOK_PATIENCE));
-            Rollout.requireHandover(deployment.name(), spaces.getFirst(), _ -> true);
+            Capacity.requireHandover(deployment.name(), spaces.getFirst(), _ -> true);
             long diskBytes =
                     leaders.call(from, Exports.COUNT, new Queries.PartOf(from, id), LOOK_PATIENCE).all().stream()
                             .mapToLong(Stock::diskBytes)
@@ -235,7 +234,7 @@ public final class Moves {
         } catch (ClusterException e) {
             throw Waiting.stopping() || e.kind() == ClusterException.Kind.REFUSED
                     ? e
-                    : Rollout.cannotMove(deployment.name(), e);
+                    : Refusals.cannotMove(deployment.name(), e);
         }
         if (!shortages.isEmpty()) {
             throw refuse(deployment.name() + " holds too much: " + shortages.getFirst() + "; take some items first");

@@ -3,6 +3,8 @@ package dev.tidelock.cluster.control.repair;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.MemberConfig;
 import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Changing;
+import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
@@ -125,8 +127,9 @@ public final class Repairs {
 
     /** Whether only a layout that has never run is placed there. */
     private static boolean keepsNothingOn(Deployment user, Shard shard) {
-        return switch (user.stage()) {
-            case INSTALLING, FREEZING, ABANDONING -> !isOn(user.going(), shard);
+        return switch (user.state()) {
+            case Deploying.Installing _, Deploying.Abandoning _, Changing.Freezing _ ->
+                !isOn(user.state().installed(), shard);
             default -> false;
         };
     }

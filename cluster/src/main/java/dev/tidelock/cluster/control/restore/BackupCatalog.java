@@ -68,19 +68,23 @@ final class BackupCatalog {
 
     /** The shards that have, or are about to have, a part of any connector. */
     Set<Integer> namedShards() {
-        return catalog().deployments().stream().flatMap(BackupCatalog::shardsOf).collect(Collectors.toSet());
+        return catalog().deployments().stream()
+                .flatMap(row -> row.shards().stream())
+                .collect(Collectors.toSet());
     }
 
     /** The shards that are at a site which the rules of one of their connectors name. */
     Set<Integer> pinnedShards() {
         Set<Integer> pinned = new HashSet<>();
         for (Deployment row : catalog().deployments().stream().toList()) {
-            Set<String> sites = layoutsOf(row)
+            Set<String> sites = row.layouts().stream()
                     .filter(layout -> definedLayouts().contains(layout.id()))
                     .flatMap(layout -> definition(layout.id()).placement().stream())
                     .flatMap(rule -> Stream.ofNullable(rule.site()))
                     .collect(Collectors.toSet());
-            shardsOf(row).filter(id -> sites.contains(siteOf(shard(id)))).forEach(pinned::add);
+            row.shards().stream()
+                    .filter(id -> sites.contains(siteOf(shard(id))))
+                    .forEach(pinned::add);
         }
         return pinned;
     }
@@ -104,15 +108,5 @@ final class BackupCatalog {
                 Digests.ofMeaning(definition.connector()),
                 definition.placement(),
                 definition.plan().settings()));
-    }
-
-    private static Stream<Layout> layoutsOf(Deployment row) {
-        return Stream.concat(Stream.of(row.layout()), Stream.ofNullable(row.other()));
-    }
-
-    private static Stream<Integer> shardsOf(Deployment row) {
-        return Stream.concat(
-                layoutsOf(row).flatMap(layout -> layout.shards().stream()),
-                Stream.ofNullable(row.move()).flatMap(move -> Stream.of(move.from(), move.to())));
     }
 }

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.StaleVersionException;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.RecentCall;
+import dev.tidelock.cluster.catalog.Refusal;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
@@ -129,8 +130,7 @@ public final class Changes {
                         ClusterException.Kind.UNCERTAIN,
                         "an earlier try may have taken effect; this one found: " + e.getMessage());
             }
-            var refusal = new RecentCall.Refusal(
-                    e.kind(), Ascii.truncate(String.valueOf(e.getMessage()), MESSAGE_LENGTH, "..."));
+            var refusal = new Refusal(e.kind(), Ascii.truncate(String.valueOf(e.getMessage()), MESSAGE_LENGTH, "..."));
             save(admission.copy.id(), call -> call.refused(refusal));
             throw e;
         }
@@ -219,8 +219,7 @@ public final class Changes {
             if (known.reply() != null) {
                 firstReply = known.reply();
             } else if (known.refusal() != null) {
-                objection = new ClusterException(
-                        known.refusal().kind(), known.refusal().message());
+                objection = known.refusal().exception();
             } else if (present.equals(known.id())) {
                 mayHaveActed = subject.stamp().applyAsLong(catalog) > known.version();
                 earlierWork = known.work();

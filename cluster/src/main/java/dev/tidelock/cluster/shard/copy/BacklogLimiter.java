@@ -165,8 +165,8 @@ public final class BacklogLimiter {
 
     private Set<Integer> otherShards(BacklogUse use) {
         return Stream.ofNullable(context.view().get().deployments().get(use.connector()))
-                .flatMap(deployment -> Stream.of(deployment.layout(), deployment.other()))
-                .filter(layout -> layout != null && layout.id() == use.deployment())
+                .flatMap(deployment -> deployment.layouts().stream())
+                .filter(layout -> layout.id() == use.deployment())
                 .flatMap(layout -> layout.shards().stream())
                 .filter(shard -> shard != copy.shard())
                 .collect(Collectors.toSet());

@@ -5,7 +5,6 @@ import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
-import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.shard.copy.Copy;
@@ -39,16 +38,8 @@ public final class Losses {
                 || view.get()
                         .deployments()
                         .on(shard)
-                        .map(Losses::installed)
+                        .map(row -> row.state().installed())
                         .anyMatch(layout -> layout != null && layout.shards().contains(shard));
-    }
-
-    /** The latest layout that all its shards are known to have saved. */
-    private static @Nullable Layout installed(Deployment deployment) {
-        return switch (deployment.stage()) {
-            case INSTALLING, REPLACING, ABANDONING -> deployment.other();
-            default -> deployment.layout();
-        };
     }
 
     /** What the catalog knows of a loss that no operator has accepted, in words that follow "since". */
@@ -104,7 +95,7 @@ public final class Losses {
                 continue;
             }
             if (deployment == null
-                    || (deployment.stage().settled()
+                    || (deployment.isSettled()
                             && !Strays.shouldRun(shard, part, deployment)
                             && !Strays.isSuperseded(part, deployment))) {
                 unknown.add(name);
@@ -126,7 +117,7 @@ public final class Losses {
         var parts = Multimaps.index(holdings.parts(), StoredPart::connector);
         return catalog.deployments()
                 .on(shard)
-                .filter(deployment -> deployment.stage() == Deployment.Stage.RUNNING
+                .filter(deployment -> deployment.isRunning()
                         && deployment.layout().shards().contains(shard)
                         && parts.get(deployment.name()).stream()
                                 .noneMatch(part -> part.state() != StoredPart.State.IDLE

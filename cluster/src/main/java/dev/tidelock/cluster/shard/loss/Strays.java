@@ -81,7 +81,7 @@ public final class Strays {
 
     static boolean shouldRun(int shard, StoredPart part, Deployment deployment) {
         Layout.PartPlace place = deployment.layout().part(shard);
-        return deployment.stage() == Deployment.Stage.RUNNING
+        return deployment.isRunning()
                 && part.deployment() == deployment.layout().id()
                 && place != null
                 && place.origin() == part.origin()
@@ -89,7 +89,7 @@ public final class Strays {
     }
 
     private static boolean wasUndeployedHere(int shard, StoredPart part, Deployment deployment) {
-        return deployment.stage() == Deployment.Stage.STOPPED
+        return deployment.isStopped()
                 && part.deployment() == deployment.layout().id()
                 && deployment.layout().part(shard) != null;
     }
@@ -100,7 +100,7 @@ public final class Strays {
         if (part.deployment() != layout.id()) {
             return part.deployment() < layout.id();
         }
-        return deployment.stage() == Deployment.Stage.STOPPED
+        return deployment.isStopped()
                 || layout.parts().stream()
                         .anyMatch(place -> place.origin() == part.origin() && place.moves() > part.moves());
     }

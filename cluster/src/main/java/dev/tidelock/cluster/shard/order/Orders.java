@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.shard.order;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
@@ -84,8 +85,36 @@ public final class Orders {
     /** The hindrance is null once the part has its portion. */
     public record Installed(@Nullable String hindrance) {}
 
-    /** The part of a deployment that runs on a shard or is frozen there, if one does. */
-    public record Held(@Nullable StoredPart part) {
+    /** What a new part holds while it waits for its clients. {@code stocks} is null if there is no such part. */
+    public record Arrival(@Nullable List<Stock> stocks) {}
+
+    /**
+     * What a shard has of a deployment.
+     *
+     * @param part the one that runs there or is frozen there, if one does
+     * @param arrival null from release 0.5.0, which does not say
+     */
+    public record Held(@Nullable StoredPart part, @Nullable Arrival arrival) {
+        /** Whether it has all that it inherits, its clients too. */
+        public boolean hasStarted() {
+            return part != null;
+        }
+
+        @JsonIgnore
+        public boolean isStocked() {
+            return arrival != null && arrival.stocks() != null;
+        }
+
+        @JsonIgnore
+        public boolean isMissing() {
+            return part == null && arrival != null && arrival.stocks() == null;
+        }
+
+        /** Empty unless it {@link #isStocked}. */
+        public List<Stock> stock() {
+            return arrival == null || arrival.stocks() == null ? List.of() : arrival.stocks();
+        }
+
         public boolean runs() {
             return part != null && part.state() == StoredPart.State.RUNNING;
         }
@@ -221,15 +250,21 @@ public final class Orders {
     }
 
     private Held look(Target target) {
-        this.<Boolean>obey(target, (admin, done) -> admin.count(target.deployment(), _ -> done.complete(true)));
+        Arrival arrival = obey(target, (admin, done) -> {
+            var found = new Arrival(admin.stocked(target.deployment()).orElse(null));
+            admin.count(target.deployment(), _ -> done.complete(found));
+        });
         Copy copy = copies.get(target.shard());
         if (copy == null) {
             throw Waiting.unavailable("the copy of shard " + target.shard() + " has stopped");
         }
-        return new Held(copy.parts().stream()
-                .filter(part -> part.deployment() == target.deployment() && part.state() != StoredPart.State.IDLE)
-                .findAny()
-                .orElse(null));
+        return new Held(
+                copy.parts().stream()
+                        .filter(part ->
+                                part.deployment() == target.deployment() && part.state() != StoredPart.State.IDLE)
+                        .findAny()
+                        .orElse(null),
+                arrival);
     }
 
     /** A hindrance is an answer, or the caller would repeat the order for as long as it would wait for a large part. */

@@ -191,7 +191,7 @@ public final class Gauges {
         }
         List<PartReport> parts = samples.values().stream()
                 .filter(sample -> !sample.expiry().passed())
-                .flatMap(sample -> Stream.concat(Stream.of(deployment.layout()), Stream.ofNullable(deployment.other()))
+                .flatMap(sample -> deployment.layouts().stream()
                         .flatMap(layout ->
                                 Stream.ofNullable(sample.parts().parts().get(layout.id()))))
                 .filter(part -> !part.frozen())

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Heirs;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.place.Planner;
@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,7 @@ public final class Bequest {
             .toList();
 
     final Inheritance inheritance;
+    final Consignments consignments;
 
     /** By the name of each new buffer or cell that is sent anything, oldest first. */
     final Map<String, List<String>> contents = new TreeMap<>();
@@ -54,7 +56,8 @@ public final class Bequest {
                 Map.of(),
                 items,
                 after,
-                stocks -> new Inheritance(stocks, heirs.apply(Found.stocks(stocks)), Layouts.of(1, "", before), after));
+                judged(before, Lineage.NONE, after),
+                (_, stocks) -> Allotment.of(stocks, heirs.apply(stocks), after));
     }
 
     private Bequest(
@@ -63,6 +66,16 @@ public final class Bequest {
             Function<String, List<String>> items,
             Definition after,
             Function<List<Found>, Inheritance> decide) {
+        this(before, inherited, items, after, decide, (inheritance, _) -> inheritance.heirs());
+    }
+
+    private Bequest(
+            Definition before,
+            Map<String, List<String>> inherited,
+            Function<String, List<String>> items,
+            Definition after,
+            Function<List<Found>, Inheritance> decide,
+            BiFunction<Inheritance, List<Stock>, Heirs> heirs) {
         this.after = after;
         List<Found> stocks = new ArrayList<>();
         Map<String, Integer> shards = new HashMap<>();
@@ -77,10 +90,11 @@ public final class Bequest {
             }
         }
         inheritance = decide.apply(stocks);
+        consignments = new Consignments(heirs.apply(inheritance, Found.stocks(stocks)), stocks, after);
         Map<String, Long> totals = new HashMap<>();
         for (Part part : after.plan().parts()) {
             List<End> ends = ends(part);
-            for (Orders.Consignment consignment : inheritance.consignments(part.shard())) {
+            for (Orders.Consignment consignment : consignments.to(part.shard())) {
                 for (Move move : consignment.moves()) {
                     assertThat(shards.get(move.name())).isEqualTo(consignment.source());
                     End end = ends.get(move.end());
@@ -141,6 +155,11 @@ public final class Bequest {
     /** Where each item is now, if the change is not refused. */
     public Map<String, String> places() {
         assertThat(inheritance.losses()).isEmpty();
+        return arrivals();
+    }
+
+    /** The same, whatever today's rules say of the change. */
+    public Map<String, String> arrivals() {
         Map<String, String> places = new TreeMap<>();
         contents.forEach((place, items) ->
                 items.forEach(item -> assertThat(places.put(item, place)).isNull()));

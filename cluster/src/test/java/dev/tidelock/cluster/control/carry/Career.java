@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Overrides;
-import dev.tidelock.cluster.control.carry.Inheritance.Found;
 import dev.tidelock.cluster.control.carry.Reenactment.Exit;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
@@ -69,16 +68,18 @@ final class Career {
 
     /** Returns whether it was accepted. */
     boolean change(Definition next) {
-        var inheritance = new Inheritance(stocks(), layout, running, next);
+        List<Found> stocks = stocks();
+        var inheritance = new Inheritance(stocks, layout, running, next);
         if (!inheritance.losses().isEmpty()) {
             layout = inheritance.refused(layout);
             return false;
         }
+        var consignments = new Consignments(inheritance.heirs(), stocks, next);
         var heir = new Reenactment(next.connector(), random);
         List<Letter> all = List.copyOf(letters());
         for (Part part : next.plan().parts()) {
             List<End> ends = Bequest.ends(part);
-            for (Move move : inheritance.consignments(part.shard()).stream()
+            for (Move move : consignments.to(part.shard()).stream()
                     .flatMap(consignment -> consignment.moves().stream())
                     .toList()) {
                 End end = ends.get(move.end());

@@ -374,7 +374,7 @@ class InheritanceTest {
         Definition after = Bequest.define(row.formatted("sync"));
 
         for (long oldest : List.of(-1L, 0L)) {
-            var held = new Inheritance.Found(0, new Stock(End.Kind.POP, "x->y", 1, 1, oldest));
+            var held = new Found(0, new Stock(End.Kind.POP, "x->y", 1, 1, oldest));
 
             assertThat(new Inheritance(
                                     List.of(held), ConversionTest.converted(before, List.of(held), "1"), before, after)
@@ -389,7 +389,7 @@ class InheritanceTest {
             String row = "main(in, out) { sync(in, x) " + holder + " %s(y, out) }";
             Definition before = Bequest.define(row.formatted("filter<\"value > 0\">"));
             Definition after = Bequest.define(row.formatted("sync"));
-            Function<Integer, List<Inheritance.Found>> holding = front -> List.of(new Inheritance.Found(
+            Function<Integer, List<Found>> holding = front -> List.of(new Found(
                     0,
                     holder.startsWith("fifo")
                             ? new Stock(End.Kind.POP, "b->y", 1, 1, front)
@@ -670,8 +670,8 @@ class InheritanceTest {
     void itemsAreNotGatheredOnAShardThatCannotHoldThem() {
         String row = "main(in, out) { fifo<50>(in, a) fifo<50>(a, out) }";
         Definition spread = Bequest.define(row, new PlacementRule("*", null, null, true));
-        Inheritance gathering =
-                new Bequest(spread, name -> Collections.nCopies(50, name), Bequest.define(row)).inheritance;
+        Consignments gathering =
+                new Bequest(spread, name -> Collections.nCopies(50, name), Bequest.define(row)).consignments;
 
         assertThat(gathering.needs(_ -> 50 << 20).values()).containsExactly(100L << 20);
         assertThat(gathering.needs(_ -> 1 << 20).values())

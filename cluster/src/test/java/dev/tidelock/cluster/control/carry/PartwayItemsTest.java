@@ -209,7 +209,7 @@ class PartwayItemsTest {
         Lineage marked = Lineage.of(List.of(), Map.of(EditKind.OTHER, Map.of("in->m", 0L)), List.of(), null);
 
         Inheritance change = new Inheritance(
-                List.of(new Inheritance.Found(0, new Stock(End.Kind.POP, "k->m", 1, 0, -1, false, 0))),
+                List.of(new Found(0, new Stock(End.Kind.POP, "k->m", 1, 0, -1, false, 0))),
                 Layouts.of(1, "", before).withLineage(marked),
                 before,
                 cut.apply(tappedRow(false, "a")));
@@ -468,9 +468,8 @@ class PartwayItemsTest {
         List<Overrides.Letter> letters = IntStream.range(0, 100)
                 .mapToObj(number -> new Overrides.Letter(1, office, number, ends.get(number % 2)))
                 .toList();
-        List<Inheritance.Found> stocks = Bequest.holders(jobs).stream()
-                .map(name ->
-                        new Inheritance.Found(0, new Stock(End.Kind.POP, name, name.equals(office) ? 100 : 0, 0, 0)))
+        List<Found> stocks = Bequest.holders(jobs).stream()
+                .map(name -> new Found(0, new Stock(End.Kind.POP, name, name.equals(office) ? 100 : 0, 0, 0)))
                 .toList();
         var retry = new Overrides(List.of(), List.of(), "call", letters, Overrides.Progress.NONE);
 
@@ -482,8 +481,8 @@ class PartwayItemsTest {
 
         assertThat(inheritance.lineage().dropped()).isEqualTo(100);
         assertThat(jobs.plan().parts())
-                .allSatisfy(part ->
-                        assertThat(inheritance.consignments(part.shard())).hasSizeLessThan(5));
+                .allSatisfy(part -> assertThat(new Consignments(inheritance.heirs(), stocks, jobs).to(part.shard()))
+                        .hasSizeLessThan(5));
     }
 
     private static String tappedRow(boolean tapped, String field) {
@@ -504,8 +503,8 @@ class PartwayItemsTest {
         return new Inheritance(twoDelayed(span), running, delayed("sync", "a"), delayed("sync", "b"));
     }
 
-    private static List<Inheritance.Found> twoDelayed(Stock.@Nullable Span span) {
-        return List.of(new Inheritance.Found(0, new Stock(End.Kind.POP, "x->y", 2, 0, -2, false, 0, span)));
+    private static List<Found> twoDelayed(Stock.@Nullable Span span) {
+        return List.of(new Found(0, new Stock(End.Kind.POP, "x->y", 2, 0, -2, false, 0, span)));
     }
 
     private static Bequest withLetters(String before, String after) {

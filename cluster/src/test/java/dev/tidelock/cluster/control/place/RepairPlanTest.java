@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.ShardAssignment;
+import dev.tidelock.cluster.catalog.State;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,7 +120,7 @@ class RepairPlanTest {
         var part = new Layout.PartPlace(full.id(), 2500, List.of(), null, null);
         var layout = Catalogs.layout(1, List.of(part));
 
-        edit(edit -> edit.put(new Deployment("large", Deployment.Stage.RUNNING, layout, null)));
+        edit(edit -> edit.put(new Deployment("large", new State.Running(layout))));
         edit(edit -> RepairPlan.house(edit, LiveServers.EVERYONE));
 
         assertThat(catalog.dataShards()).hasSize(4);

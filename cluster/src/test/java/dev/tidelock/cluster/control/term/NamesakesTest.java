@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Catalogs;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.shard.copy.CopyReport;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ class NamesakesTest {
     void aForgottenShardDisplacesOnlyOneWhoseLeaderCallsItUnused(boolean leading, boolean used, String kept) {
         Catalog view = Catalogs.edited(Catalogs.crowd(2), edit -> {
             edit.put(Shard.of(1, "a", false, "s0", List.of("s0")));
-            edit.put(new Deployment("queue", Deployment.Stage.RUNNING, Catalogs.layout(1, 1), null));
+            edit.put(new Deployment("queue", new State.Running(Catalogs.layout(1, 1))));
         });
         Catalog log =
                 Catalogs.edited(Catalogs.crowd(2), edit -> edit.put(Shard.of(1, "a", false, "s1", List.of("s1"))));

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.cluster.catalog.State;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,10 +45,10 @@ class SavesTest {
         Catalog before = Catalogs.edited(saved, edit -> {
             edit.put(Shard.of(1, "a", false, "s1", List.of("s1")));
             edit.put(Shard.of(2, "a", false, "s2", List.of("s2")));
-            edit.put(new Deployment("q", Deployment.Stage.RUNNING, here, null));
+            edit.put(new Deployment("q", new State.Running(here)));
         });
-        Catalog after = Catalogs.edited(
-                before, edit -> edit.put(new Deployment("q", Deployment.Stage.RUNNING, here.moved(1, 2), null)));
+        Catalog after =
+                Catalogs.edited(before, edit -> edit.put(new Deployment("q", new State.Running(here.moved(1, 2)))));
 
         assertThat(new Saves("s1", before, clockNanos::get).isDue(after, true)).isTrue();
     }

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;

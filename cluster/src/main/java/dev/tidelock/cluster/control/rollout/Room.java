@@ -1,9 +1,12 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import dev.tidelock.cluster.catalog.Changing;
+import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.engine.Space;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +65,7 @@ public final class Room {
             inherited = deployments
                     .get()
                     .filter(other -> !other.name().equals(name) && !promised.containsRow(other.name()))
-                    .filter(other -> !other.stage().settled())
+                    .filter(other -> !other.isSettled())
                     .toList();
         }
         boolean granted = false;
@@ -92,11 +95,12 @@ public final class Room {
 
     /** What an earlier leader let in. Any shard that it goes to may get all that it holds. */
     private void addArrivals(Deployment other, Set<Integer> shards, Map<Integer, Long> taken) {
-        Deployment.Move move = other.move();
-        Layout before = other.other();
-        if (other.stage() == Deployment.Stage.MOVING && move != null && shards.contains(move.to())) {
-            taken.merge(move.to(), gauge.space(move.from(), other.layout().id()).usedBytes(), Long::sum);
-        } else if ((other.stage() == Deployment.Stage.REPLACING || other.stage() == Deployment.Stage.INSTALLING)
+        Layout before = other.state().installed();
+        if (other.state() instanceof Moving.Sending move
+                && shards.contains(move.trip().to())) {
+            Moving.Trip trip = move.trip();
+            taken.merge(trip.to(), gauge.space(trip.from(), move.layout().id()).usedBytes(), Long::sum);
+        } else if ((other.state() instanceof Changing.Filling || other.state() instanceof Deploying.Installing)
                 && before != null) {
             for (int shard : other.layout().shards()) {
                 if (shards.contains(shard)) {

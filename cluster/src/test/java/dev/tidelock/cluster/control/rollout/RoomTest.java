@@ -1,9 +1,10 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.cluster.control.carry.Bequest;
 import dev.tidelock.cluster.control.carry.Layouts;
 import dev.tidelock.engine.Space;
@@ -46,8 +47,7 @@ class RoomTest {
     void soDoesWhatAnEarlierLeaderLetIn() {
         Layout layout = Layouts.of(1, "", Bequest.define("main(in, out) { fifo1(in, out) }"));
         for (String name : List.of("a", "b")) {
-            deployments.add(
-                    new Deployment(name, Deployment.Stage.MOVING, layout, null, new Deployment.Move(SOURCE, TARGET)));
+            deployments.add(new Deployment(name, new Moving.Sending(layout, new Moving.Trip(SOURCE, TARGET), null)));
         }
 
         assertThat(admits("c")).isTrue();

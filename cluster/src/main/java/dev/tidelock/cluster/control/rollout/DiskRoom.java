@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.control.deploy;
+package dev.tidelock.cluster.control.rollout;
 
 import com.google.common.collect.Table;
 import dev.tidelock.cluster.catalog.Catalog;

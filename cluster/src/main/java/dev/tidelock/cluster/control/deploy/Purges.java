@@ -1,0 +1,54 @@
+package dev.tidelock.cluster.control.deploy;
+
+import com.google.common.collect.Lists;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Purge;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.cluster.control.rollout.Rollouts;
+import dev.tidelock.cluster.control.term.CatalogWriter;
+import dev.tidelock.model.NearNames;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers `purge` at the catalog's leader. */
+public record Purges(CatalogWriter writer, Deployer deployer, Rollouts rollouts) {
+    private static final Logger LOG = LoggerFactory.getLogger(Purges.class);
+
+    /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
+    public Purge.Reply purge(Purge request, String callId) {
+        String name = request.connector();
+        return deployer.whenSettled(name, () -> {
+            Layout running = writer.committed().requireDeployed(name).layout();
+            // A repeat, after a lost answer, must not drop what has come since.
+            if (deployer.earlierTry(running, callId) == null) {
+                requirePurgeable(running, request);
+                var _ = rollouts.glance(name, running);
+                deployer.placeAgain(
+                        name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
+            }
+            long dropped = deployer.progress(name).count();
+            LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
+            return new Purge.Reply(name, request.buffer(), dropped);
+        });
+    }
+
+    private static void requirePurgeable(Layout running, Purge request) {
+        String buffer = request.buffer();
+        List<String> buffers = Lists.transform(running.buffers(), Layout.BufferPlace::name);
+        if (!buffers.contains(buffer)) {
+            throw new ClusterException(
+                    ClusterException.Kind.NOT_FOUND,
+                    request.connector() + " has no buffer '" + buffer + "'"
+                            + NearNames.suggest(buffer, buffers.stream()));
+        }
+        if (running.tokenBuffers().contains(buffer)
+                && !Objects.requireNonNull(running.lineage()).stranded().contains(buffer)) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "buffer " + buffer + " holds only the connector's own tokens, without which it would stop");
+        }
+    }
+}

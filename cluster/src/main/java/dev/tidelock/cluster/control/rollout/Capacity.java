@@ -1,0 +1,72 @@
+package dev.tidelock.cluster.control.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.control.carry.Consignments;
+import dev.tidelock.cluster.control.term.CatalogWriter;
+import dev.tidelock.cluster.rpc.Calls;
+import dev.tidelock.engine.Space;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+
+/** Refuses an operation on one connector for which disks or heaps are too small. */
+public record Capacity(String name, CatalogWriter writer, Calls calls, Room room) {
+    /** Throws unless each shard of the layout has a leader. */
+    void requireShards(Layout layout) {
+        calls.all(layout.shards(), shard -> room.space(shard, layout.id()));
+    }
+
+    /** Sets the memory aside that the new parts need, and tries out whether they can be built. */
+    void reserve(Definition after, Consignments consignments, Layout source) {
+        List<String> fullDisks = DiskRoom.shortages(writer.committed(), calls, consignments.diskBytes());
+        if (!fullDisks.isEmpty()) {
+            throw Refusals.of(
+                    "the change to " + name + " would fill a disk", fullDisks, "make room, or take some items first");
+        }
+        Map<Integer, Space> spaces = new HashMap<>();
+        IntFunction<Space> space = shard -> spaces.computeIfAbsent(shard, _ -> room.space(shard, source.id()));
+        requireHandover(consignments, space);
+        Map<Integer, Long> needs =
+                consignments.needs(shard -> space.apply(shard).usedBytes());
+        List<String> shortages = room.reserve(name, source.id(), needs);
+        if (!shortages.isEmpty()) {
+            throw Refusals.of(
+                    "the change to " + name + " would exhaust a server's memory",
+                    shortages,
+                    "take some items first, or spread it over more servers");
+        }
+        after.plan().parts().forEach(TrialInstall::requireInstallable);
+    }
+
+    void release() {
+        room.release(name);
+    }
+
+    void requireHandover(Consignments consignments, Layout source) {
+        requireHandover(consignments, shard -> room.space(shard, source.id()));
+    }
+
+    private void requireHandover(Consignments consignments, IntFunction<Space> space) {
+        consignments
+                .carried()
+                .asMap()
+                .forEach((shard, buffers) -> requireHandover(name, space.apply(shard), buffers::contains));
+    }
+
+    public static void requireHandover(String name, Space source, Predicate<String> buffers) {
+        if (!source.canHandOver(buffers)) {
+            throw Refusals.of(
+                    name + " has more open groups or jobs than its servers' heaps can carry over",
+                    requireNonNull(source.shelved()).keySet().stream()
+                            .filter(buffers)
+                            .sorted()
+                            .toList(),
+                    "restart the servers with larger heaps, or purge those buffers");
+        }
+    }
+}

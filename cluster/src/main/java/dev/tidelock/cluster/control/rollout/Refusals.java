@@ -1,0 +1,40 @@
+package dev.tidelock.cluster.control.rollout;
+
+import dev.tidelock.cluster.ClusterException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The words in which operations on a connector are refused. */
+public final class Refusals {
+    private static final int CAUSES_SHOWN = 5;
+
+    private Refusals() {}
+
+    public static ClusterException cannotStop(String name, ClusterException cause) {
+        return of(name + " cannot be stopped now", List.of(String.valueOf(cause.getMessage())), "nothing changed");
+    }
+
+    public static ClusterException cannotMove(String name, ClusterException cause) {
+        return of(name + " cannot be moved now", List.of(String.valueOf(cause.getMessage())), "it runs where it did");
+    }
+
+    static ClusterException unsafe(String name, List<String> losses) {
+        return of(
+                "the change to " + name + " would drop or misplace acknowledged items",
+                losses,
+                "take them first, or deploy with those flags");
+    }
+
+    static ClusterException lostDefinition() {
+        return new ClusterException(ClusterException.Kind.REFUSED, "its definition was lost with the catalog");
+    }
+
+    static ClusterException of(String problem, List<String> causes, String advice) {
+        return new ClusterException(ClusterException.Kind.REFUSED, problem + " (" + some(causes) + "); " + advice);
+    }
+
+    static String some(List<String> causes) {
+        String shown = causes.stream().limit(CAUSES_SHOWN).collect(Collectors.joining("; "));
+        return causes.size() > CAUSES_SHOWN ? shown + "; and " + (causes.size() - CAUSES_SHOWN) + " more" : shown;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidelock.cluster.control.rollout;
+
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.catalog.Undeploying;
+import dev.tidelock.cluster.catalog.Undeploying.Clearing;
+import dev.tidelock.cluster.catalog.Undeploying.Forgetting;
+import dev.tidelock.cluster.catalog.Undeploying.Stopping;
+import dev.tidelock.cluster.control.carry.Difference;
+import dev.tidelock.cluster.control.carry.Found;
+import dev.tidelock.cluster.control.carry.Inheritance;
+import dev.tidelock.cluster.control.carry.Layouts;
+import dev.tidelock.cluster.shard.order.Orders;
+import java.util.List;
+
+/** Does one state of an {@linkplain Undeploying undeploy}, and returns the next row. */
+public record Removal(RolloutRow row, PartOrders orders, Standstill standstill) {
+    Deployment next(Undeploying state) {
+        Layout layout = state.layout();
+        return switch (state) {
+            case Stopping stopping -> standstill.orResume(layout, () -> stop(stopping));
+            case Clearing clearing -> {
+                orders.give(layout, Orders.RETIRE);
+                yield row.in(State.Stopped.after(layout, clearing.dropped()));
+            }
+            case Forgetting forgetting -> {
+                orders.give(layout, Orders.REMOVE);
+                yield row.in(new State.Stopped(layout.erased(), forgetting.dropped(), forgetting.toldTo()));
+            }
+        };
+    }
+
+    private Deployment stop(Stopping state) {
+        Layout layout = state.layout();
+        requireStoppable(row.name(), state, standstill.reach(layout, ", which `undeploy --force` would end"));
+        List<Found> left = orders.freeze(layout, layout.shards(), null);
+        return row.endedBy(
+                new Clearing(layout.withClosedPorts(Layouts.closedPorts(left)), 0), orders.countSteps(layout));
+    }
+
+    /** All the conditions of an undeploy without force. */
+    public static void requireStoppable(String name, Stopping stopping, List<Found> stocks) {
+        List<String> full = Inheritance.undelivered(Found.stocks(stocks), stopping.layout()).stream()
+                .map(Difference::holds)
+                .toList();
+        if (!full.isEmpty()) {
+            throw Refusals.of(name + " has undelivered items", full, "take them first, or drop them with --force");
+        }
+        if (stopping.toForget()) {
+            requireDone(name, stocks);
+        }
+    }
+
+    public static void requireDone(String name, List<Found> stocks) {
+        List<String> keeping = Found.stocks(stocks).stream()
+                .filter(stock -> stock.kind().port() && stock.items() > 0)
+                .map(stock -> "port " + stock.name() + " keeps " + Difference.items(stock.items()))
+                .toList();
+        if (!keeping.isEmpty()) {
+            throw Refusals.of(
+                    name + " has taken items for which no client has said done", keeping, "drop them with --force");
+        }
+    }
+}
