@@ -111,6 +111,11 @@ public record Catalog(
                 : Sets.union(changed, other.deployments.keepingNothing());
     }
 
+    int rowCount() {
+        return servers.rows().size() + shards.rows().size() + deployments.rows().size()
+                + facts.kinds().stream().mapToInt(fact -> facts.table(fact).rows().size()).sum();
+    }
+
     public History history() {
         return new History(this);
     }

@@ -19,16 +19,16 @@ import org.slf4j.LoggerFactory;
 /** A server's folder, locked while it runs: its view of the catalog, its level of formats, and a folder for its Raft groups. */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    private static final String VIEW = "catalog.json.gz";
+    
 
     /** An empty file, whose name ends in the level, so that every release can read it and no flipped bit can change it. */
     private static final String LEVEL = "level-";
 
-    private record Stored(String server, Catalog catalog) {}
+    
 
     private final WatchedDisk disk;
     private final Path directory;
-    private final String server;
+    private final SavedView view;
     private final Closeable lock;
 
     /** By this run. A file that an earlier one left may not have been synced. */
@@ -44,7 +44,7 @@ public final class DataFolder implements AutoCloseable {
             disk.ensureDirectory(directory);
         }
         this.directory = directory;
-        this.server = server;
+        view = new SavedView(disk, directory, server);
         lock = disk.lock(directory.resolve("lock"))
                 .orElseThrow(() -> new IOException("another server is using the data folder " + directory));
     }
@@ -91,38 +91,20 @@ public final class DataFolder implements AutoCloseable {
 
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
     public Catalog load() throws IOException {
-        Path file = directory.resolve(VIEW);
-        if (disk.kind(file) == Disk.Kind.NOTHING) {
-            return Catalog.EMPTY;
-        }
-        // The last save may have got no further than its rename.
-        disk.syncDirectory(directory);
-        Stored stored;
-        try {
-            stored = Codec.unpack(ByteString.copyFrom(disk.readAll(file)), Stored.class);
-        } catch (UncheckedIOException e) {
-            if (Throwables.getRootCause(e) instanceof UnknownFormatException format) {
-                throw new IOException(file + ": " + format.getMessage(), e);
-            }
-            LOG.warn("{} is damaged, and will be learned again: {}", file, e.getMessage());
-            return Catalog.EMPTY;
-        }
-        if (!stored.server().equals(server)) {
-            throw new IOException(
-                    "the data folder " + directory + " belongs to server " + stored.server() + ", not " + server);
-        }
-        if (isUnsealedCopy(file)) {
+        Catalog stored = view.load();
+if (stored == null) {return Catalog.EMPTY;}
+if (isUnsealedCopy(view.wholeFile())) {
             breakSeal();
         }
-        if (stored.catalog().format() < Catalog.LAST_FORMAT_WITH_SETTINGS) {
-            shutOutEarlierReleases(stored.catalog());
+        if (stored.format() < Catalog.LAST_FORMAT_WITH_SETTINGS) {
+            shutOutEarlierReleases(stored);
         }
-        return stored.catalog().inPresentFormat();
+        return stored.inPresentFormat();
     }
 
     /** Releases before 0.4.0 wrote no seal. Their folder is a copy if its view is, and no server has run in it since. */
-    private boolean isUnsealedCopy(Path view) throws IOException {
-        if (Seal.exists(disk, directory) || !Seal.wasCopied(disk, view)) {
+    private boolean isUnsealedCopy(Path file) throws IOException {
+        if (Seal.exists(disk, directory) || !Seal.wasCopied(disk, file)) {
             return false;
         }
         for (Path group : disk.kind(groups()) == Disk.Kind.DIRECTORY ? disk.list(groups()) : List.<Path>of()) {
@@ -144,9 +126,13 @@ public final class DataFolder implements AutoCloseable {
 
     public void save(Catalog catalog) throws IOException {
         requireLevel(catalog.level());
-        disk.replace(
-                directory.resolve(VIEW),
-                Codec.pack(new Stored(server, catalog.inPresentFormat())).toByteArray());
+        view.saveWhole(catalog.inPresentFormat());
+    }
+
+    /** As {@link #save}, at the cost of what has changed. Every row that differs from the saved view's must have a later stamp. */
+    public void saveChanges(Catalog catalog) throws IOException {
+        requireLevel(catalog.level());
+        view.save(catalog.inPresentFormat());
     }
 
     /** Whether this is a copy of the folder that a server wrote, such as a backup, and has not been accepted since. */

@@ -43,7 +43,7 @@ public final class Codec {
     public static ByteString pack(Object value) {
         ByteString.Output packed = ByteString.newOutput();
         try (OutputStream out = new GZIPOutputStream(packed)) {
-            write(value).writeTo(out);
+            MAPPER.writeValue(out, value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -95,7 +95,10 @@ public final class Budget {
     /** A reserve for puts that others wait for, and for which those others have left no room among the {@link Kind#REQUESTS}. */
     final Pool awaitedPuts = new Pool(() -> Math.max(this.limitBytes / 16, 5L * Limits.VALUE_BYTES / 2));
 
-    long tombstones;
+    /** Whether the last review found a pool closed to some account. */
+boolean anyClosed;
+
+long tombstones;
     long namePages;
 
     private final Map<Kind, Pool> pools = new EnumMap<>(Kind.class);
@@ -116,7 +119,7 @@ public final class Budget {
         for (Kind kind : Kind.values()) {
             pools.put(kind, new Pool(() -> limitBytes(kind)));
         }
-        closeAccounts = sweep(() -> accounts.forEach(Account::reviewIfClosed));
+        closeAccounts = sweep(this::reviewAccounts);
         grant = sweep(this::grant);
         Chore afterFiring = sweep(this::relieve);
         relief = new Chore(context.timers.afterMillis(RELIEF_MILLIS), afterFiring::schedule);
@@ -136,7 +139,10 @@ public final class Budget {
             borrowedBytes = Arrays.stream(Kind.values())
                     .mapToLong(kind -> borrowedBytes(kind, pool(kind)))
                     .sum();
-            closeAccounts.schedule();
+            // Each deploy on the server moves the limit, so thousands of accounts are visited only if it concerns any.
+            if (anyClosed || pools.values().stream().anyMatch(this::isShort)) {
+                closeAccounts.schedule();
+            }
             relief.schedule();
         }
     }
@@ -212,11 +218,21 @@ public final class Budget {
             }
         } else if (!isAmple()) {
             relief.schedule();
-            if (!pool.allows(pool.usedBytes(), 0, 0)) {
+            if (isShort(pool)) {
                 // An occupant notices a shortage with its next item, and thousands of empty ones could each take one.
                 closeAccounts.schedule();
             }
         }
+    }
+
+    /** Whether it would turn away an empty holder of some part. */
+    private boolean isShort(Pool pool) {
+        return !isAmple() && !pool.allows(pool.usedBytes(), 0, 0);
+    }
+
+    private void reviewAccounts() {
+        anyClosed = false;
+        accounts.forEach(Account::reviewIfClosed);
     }
 
     /** Somebody waits for room. */
@@ -252,7 +268,7 @@ public final class Budget {
         }
         grant();
         if (!heldBack.isEmpty()) {
-            accounts.forEach(Account::reviewIfClosed);
+            reviewAccounts();
             List.copyOf(heldBack).forEach(occupant -> occupant.use.relieve(occupant));
             retry.schedule();
         }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * When a server saves its view of the catalog. Which copies to run is saved before they start. What runs on them is
- * saved soon, since a catalog that is put back from a backup learns it from the views. The rest is saved at leisure: each save writes the whole view, and all servers hear of a change at about the same
+ * saved soon, since a catalog that is put back from a backup learns it from the views. The rest is saved at leisure: all servers hear of a change at about the same
  * time, so each picks a moment of its own.
  */
 final class Saves {
@@ -82,7 +82,7 @@ final class Saves {
             partsChanged = false;
             long beganNanos = clockNanos.getAsLong();
             dueNanos = beganNanos + AT_MOST_EVERY.toNanos();
-            folder.save(catalog);
+            folder.saveChanges(catalog);
             long now = clockNanos.getAsLong();
             restedNanos = now + REST_PER_SAVE * (now - beganNanos);
             savedVersion = catalog.version();
