@@ -112,8 +112,12 @@ public record Catalog(
     }
 
     int rowCount() {
-        return servers.rows().size() + shards.rows().size() + deployments.rows().size()
-                + facts.kinds().stream().mapToInt(fact -> facts.table(fact).rows().size()).sum();
+        return servers.rows().size()
+                + shards.rows().size()
+                + deployments.rows().size()
+                + facts.kinds().stream()
+                        .mapToInt(fact -> facts.table(fact).rows().size())
+                        .sum();
     }
 
     public History history() {

@@ -1,8 +1,5 @@
 package dev.tidelock.cluster.catalog;
 
-import com.google.common.base.Throwables;
-import com.google.protobuf.ByteString;
-import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.net.Levels;
 import dev.tidelock.replication.storage.CopyFolder;
 import dev.tidelock.replication.storage.Disk;
@@ -19,12 +16,9 @@ import org.slf4j.LoggerFactory;
 /** A server's folder, locked while it runs: its view of the catalog, its level of formats, and a folder for its Raft groups. */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    
 
     /** An empty file, whose name ends in the level, so that every release can read it and no flipped bit can change it. */
     private static final String LEVEL = "level-";
-
-    
 
     private final WatchedDisk disk;
     private final Path directory;
@@ -92,8 +86,10 @@ public final class DataFolder implements AutoCloseable {
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */
     public Catalog load() throws IOException {
         Catalog stored = view.load();
-if (stored == null) {return Catalog.EMPTY;}
-if (isUnsealedCopy(view.wholeFile())) {
+        if (stored == null) {
+            return Catalog.EMPTY;
+        }
+        if (isUnsealedCopy(view.wholeFile())) {
             breakSeal();
         }
         if (stored.format() < Catalog.LAST_FORMAT_WITH_SETTINGS) {

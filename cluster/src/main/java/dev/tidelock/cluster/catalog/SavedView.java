@@ -86,7 +86,9 @@ final class SavedView {
     }
 
     private boolean goesOn(Catalog later) {
-        return later.version() > version && later.clusterId().equals(clusterId) && later.history().contains(version);
+        return later.version() > version
+                && later.clusterId().equals(clusterId)
+                && later.history().contains(version);
     }
 
     private void write(long since, Catalog content) throws IOException {

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.catalog;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidelock.cluster.Server;
@@ -9,6 +8,7 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -94,6 +94,8 @@ class SavedViewTest {
     }
 
     private List<Path> deltas() throws IOException {
-        return Disk.LOCAL.list(directory).stream().filter(file -> !file.equals(files().wholeFile())).toList();
+        return Disk.LOCAL.list(directory).stream()
+                .filter(file -> !file.equals(files().wholeFile()))
+                .toList();
     }
 }

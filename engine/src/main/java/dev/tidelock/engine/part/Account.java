@@ -261,7 +261,7 @@ public final class Account {
                 review();
             }
             wasClosed = closed;
-budget.anyClosed |= closed;
+            budget.anyClosed |= closed;
         }
 
         private void close() {

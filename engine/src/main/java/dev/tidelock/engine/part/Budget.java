@@ -96,9 +96,9 @@ public final class Budget {
     final Pool awaitedPuts = new Pool(() -> Math.max(this.limitBytes / 16, 5L * Limits.VALUE_BYTES / 2));
 
     /** Whether the last review found a pool closed to some account. */
-boolean anyClosed;
+    boolean anyClosed;
 
-long tombstones;
+    long tombstones;
     long namePages;
 
     private final Map<Kind, Pool> pools = new EnumMap<>(Kind.class);
