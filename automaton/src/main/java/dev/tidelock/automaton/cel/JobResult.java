@@ -1,5 +1,6 @@
 package dev.tidelock.automaton.cel;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -15,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a worker puts at the {@code result} of a {@code jobs}. With neither a value nor an error, it extends the lease.
  *
+ * @param confirms false if the ticket's lease is given as 0, by which a worker renews a retry that is not to count yet
  * @param value as it was sent, and likewise {@code error}
  */
 public record JobResult(
-        Ticket ticket, @Nullable Value value, @Nullable Value error, long retryMillis) {
+        Ticket ticket, boolean confirms, @Nullable Value value, @Nullable Value error, long retryMillis) {
     private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(JsonParsers.MAX_DEPTH);
 
     /** A job lies deeper than it was put. */
@@ -41,6 +44,22 @@ public record JobResult(
     /** Names one attempt at one job. The serial is unique in the cluster, so no other buffer or later deployment honours it. */
     public record Ticket(long job, long serial) {
         private static final Pattern FORM = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-\\d{1,18})?");
+
+        private static final Pattern FIRST_ATTEMPT = Pattern.compile("\\{\"ticket\":\"[^\"]*\",\"attempt\":1,");
+        private static final int MOST_HEAD_BYTES = 96;
+
+        /** Those anywhere in an item's text, since channels may reshape it. A first attempt that is as {@code work} gave it is not read. */
+        public static List<Ticket> ofRetriesIn(Value item) {
+            ByteString head = item.bytes().substring(0, Math.min(item.size(), MOST_HEAD_BYTES));
+            if (FIRST_ATTEMPT.matcher(head.toString(ISO_8859_1)).lookingAt()) {
+                return List.of();
+            }
+            return FORM.matcher(item.bytes().toString(ISO_8859_1)).results().map(Ticket::of).toList();
+        }
+
+        private static Ticket of(MatchResult parts) {
+            return new Ticket(Long.parseLong(parts.group(1)), HexFormat.fromHexDigitsToLong(parts.group(2)));
+        }
 
         /** It ends with the lease, which tells a worker how often to renew. */
         public String text(long leaseMillis) {
@@ -95,8 +114,10 @@ public record JobResult(
                     "a result must be an object with a \"ticket\", and only one of a \"value\", an \"error\""
                             + " with an optional \"retryMs\", and \"extend\": true");
         }
+        Matcher ticket = ticket(requireNonNull(fields.get("ticket")));
         JobResult result = new JobResult(
-                ticket(requireNonNull(fields.get("ticket"))),
+                Ticket.of(ticket),
+                !ticket.group().endsWith("-0"),
                 fields.get("value"),
                 fields.get("error"),
                 millis(fields.get("retryMs")));
@@ -125,12 +146,12 @@ public record JobResult(
         return fields;
     }
 
-    private static Ticket ticket(Value field) throws IOException {
+    private static Matcher ticket(Value field) throws IOException {
         Matcher parts = Ticket.FORM.matcher(Items.tree(field).root() instanceof String text ? text : "");
         if (!parts.matches()) {
             throw new BadField("ticket", "is not one that work gives");
         }
-        return new Ticket(Long.parseLong(parts.group(1)), HexFormat.fromHexDigitsToLong(parts.group(2)));
+        return parts;
     }
 
     private static long millis(@Nullable Value field) throws IOException {

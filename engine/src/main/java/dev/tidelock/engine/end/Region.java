@@ -191,9 +191,6 @@ public abstract class Region {
     /** Has the source's {@link Sample} renewed, now or in later turns. */
     public void renewSample(LiveEnd source) {}
 
-    /** Has the other fragments {@linkplain Taker.Port#askAgain ask} the clients of these steps again. */
-    public void askFarTakersAgain(List<Long> stepIds) {}
-
     /** Whether an item's content can decide if it has a step. */
     public boolean readsItems() {
         return readsItems;

@@ -10,12 +10,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
-import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.store.TableRow;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -63,13 +63,19 @@ final class Jobs implements Kind {
 
     private static final Value EXPIRED = Value.json("\"lease expired\"");
 
+    /** From this level of formats on, a retry may go uncounted. */
+    private static final int CONFIRM_LEVEL = 3;
+
+    /** The top bit of a ticket's serial: the job's last lease ran out, so it may have killed its worker. */
+    private static final long LAPSED = Long.MIN_VALUE;
+
     /** Rows store the codes. */
     private enum State {
         /** For its key, for a worker, or until its time. A fourth mark is then the pause that ends at that time, which 0.4.0 leaves out. */
         WAITING,
         /** It is in the outlet for {@code work}, which has its jobs oldest first. Its row's time is the lease that its ticket tells, in milliseconds. */
         OFFERED,
-        /** Since its time. A fourth mark is the lease that its ticket tells, which 0.4.0 leaves out. */
+        /** Since its time. A fourth mark is the lease that its ticket tells, which 0.4.0 leaves out, and a fifth its {@link Standing}. */
         LEASED,
         /** Its one item is what is to leave. An earlier job of its key has yet to leave by the other output. */
         FINISHED,
@@ -95,8 +101,8 @@ final class Jobs implements Kind {
         /** While it is postponed. */
         long pauseNanos;
 
-        /** Of its latest attempt, as far as they are known. */
-        List<Taker> takers = List.of();
+        /** While it is offered or leased. */
+        Standing standing = Standing.COUNTED;
 
         Job(long id, Line line) {
             this.id = id;
@@ -133,7 +139,7 @@ final class Jobs implements Kind {
     private final Queue work;
     private final DeepReader cache;
     private final DeepReader resultCache;
-    private final Holders holders;
+    private final WorkTrail trail;
 
     private final Map<Long, Job> unfinished = new HashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
@@ -163,6 +169,11 @@ final class Jobs implements Kind {
     /** The queue keeps all its results until no deferred one lies below this index. */
     private long requeuedBelow = Long.MIN_VALUE;
 
+    /** Leased jobs whose rows lack their standing. */
+    private final List<Job> reported = new ArrayList<>(0);
+
+    private boolean maySpareRetries;
+    private boolean hasConfirmingTakes;
     private long nextResult;
     private int undecidedRenewals;
     private int behindTheirKeys;
@@ -182,7 +193,7 @@ final class Jobs implements Kind {
     /** Whether the offers' tickets tell the lease from before a change, by which workers would renew too late. */
     private boolean offersAreOutdated;
 
-    Jobs(Primitive.Jobs definition, Table table) {
+    Jobs(Primitive.Jobs definition, Table table, WorkTrail trail) {
         this.definition = definition;
         this.table = table;
         keys = definition.key().isEmpty() ? null : new Keys(definition.key());
@@ -190,7 +201,7 @@ final class Jobs implements Kind {
         inlet = table.queues.get(IN);
         results = table.queues.get(RESULT);
         work = table.queues.get(WORK);
-        holders = new Holders(work.outer.region);
+        this.trail = trail;
         cache = new DeepReader(inlet, table.part);
         resultCache = new DeepReader(results, table.part);
         table.cursor = Math.max(table.cursor, inlet.items.start());
@@ -207,9 +218,14 @@ final class Jobs implements Kind {
     }
 
     @Override
-    public void used(int end, long stepId) {
-        if (end == WORK) {
-            holders.noteTaken(stepId);
+    public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
+        hasConfirmingTakes |= confirms;
+        Job job = retry == null ? null : holderOf(retry);
+        if (job != null && job.standing.after(confirms) != job.standing) {
+            job.standing = job.standing.after(confirms);
+            if (job.state == State.LEASED) {
+                reported.add(job);
+            }
         }
     }
 
@@ -224,12 +240,11 @@ final class Jobs implements Kind {
     public void absorb() {
         window = !offered.isEmpty() && work.items.size() == 0 ? Math.min(MOST_OFFERED, 2 * window) : window;
         while (offered.size() > work.items.size()) {
-            List<Taker> takers = holders.next(offered.size() - work.items.size());
             Job job = offered.remove();
             job.attempts++;
-            job.takers = takers;
             lease(job);
         }
+        saveReports();
         forgetTaken(OUT);
         forgetTaken(FAILED);
         releaseFinished();
@@ -257,23 +272,25 @@ final class Jobs implements Kind {
 
     @Override
     public long advance() {
+        if (!maySpareRetries && table.part.context.host.level() >= CONFIRM_LEVEL) {
+            maySpareRetries = true;
+            trail.layAfar();
+            saveReports();
+        }
         expiryAwaitsRounds = false;
         while (mayEndLeases() && leaseEndNanos() <= table.nowNanos() && mayFinish()) {
             expiryAwaitsRounds = isAmidStep() || mayHaveResultInDoubt();
             if (expiryAwaitsRounds) {
                 break;
             }
-            Job expired = leased.getFirst();
-            if (!fail(expired, EXPIRED, 0)) {
+            if (!expire(leased.getFirst())) {
                 readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
-            holders.noteExpiry(expired.takers);
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
         }
-        holders.askSuspectsAgain();
         while (!postponed.isEmpty() && retryNanos(postponed.element()) <= table.nowNanos()) {
             Job due = postponed.remove();
             due.time = retryNanos(due);
@@ -412,6 +429,7 @@ final class Jobs implements Kind {
         long fourth = row.marks().length > 3 ? row.mark(3) : 0;
         job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : job.state == State.LEASED ? fourth : 0;
         job.pauseNanos = job.state == State.WAITING ? fourth : 0;
+        job.standing = row.marks().length > 4 ? Standing.values()[(int) row.mark(4)] : Standing.COUNTED;
         offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
@@ -453,7 +471,8 @@ final class Jobs implements Kind {
             }
             Job job = oldest == null ? new Job(table.cursor++, lineOf(keyOf(value))) : ready.remove();
             if (oldest != null || enlist(job)) {
-                job.serial = table.newSerial();
+                job.serial = table.newSerial() | (job.serial & LAPSED);
+                job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
                 job.toldLeaseMillis = definition.leaseMillis();
                 if (oldest == null || passedOver.remove(job)) {
                     inlet.recall(job.id);
@@ -554,8 +573,8 @@ final class Jobs implements Kind {
 
     /** Returns false while the job is on disk, or the ticket's take is in doubt here, though its worker may have heard of it. */
     private boolean receive(JobResult result, int bytes) {
-        Job job = unfinished.get(result.ticket().job());
-        if (job == null || job.serial != result.ticket().serial() || job.state == State.WAITING) {
+        Job job = holderOf(result.ticket());
+        if (job == null) {
             return true;
         }
         if (deferred.containsKey(job)) {
@@ -572,6 +591,20 @@ final class Jobs implements Kind {
             return true;
         }
         return settle(job, result);
+    }
+
+    /** Null if the attempt is over. */
+    private @Nullable Job holderOf(JobResult.Ticket ticket) {
+        Job job = unfinished.get(ticket.job());
+        return job != null && job.serial == ticket.serial() && job.state != State.WAITING ? job : null;
+    }
+
+    private void saveReports() {
+        if (hasConfirmingTakes && maySpareRetries && !trail.isDirect()) {
+            table.noteConfirmingTakes();
+        }
+        reported.forEach(job -> save(job, State.LEASED));
+        reported.clear();
     }
 
     private long firstUnsettled() {
@@ -638,10 +671,12 @@ final class Jobs implements Kind {
             return fail(
                     job,
                     Value.copyOf(result.error().bytes(), false),
-                    TimeUnit.MILLISECONDS.toNanos(result.retryMillis()));
+                    TimeUnit.MILLISECONDS.toNanos(result.retryMillis()),
+                    false);
         }
         if (result.value() == null) {
             leased.remove(job);
+            job.standing = result.confirms() ? Standing.COUNTED : job.standing;
             lease(job);
             return true;
         }
@@ -720,16 +755,32 @@ final class Jobs implements Kind {
     }
 
     /** Returns false while what is to leave is on disk. */
-    private boolean fail(Job job, Value error, long pauseNanos) {
+    private boolean expire(Job job) {
+        if (job.standing.counts(table.store.hasConfirmingTakes() && !trail.isDirect())) {
+            return fail(job, EXPIRED, 0, maySpareRetries);
+        }
+        job.attempts--;
+        requeue(job, 0, true);
+        save(job, State.WAITING);
+        return true;
+    }
+
+    private void requeue(Job job, long pauseNanos, boolean lapsed) {
+        leased.remove(job);
+        job.time = table.nowNanos() + pauseNanos;
+        job.pauseNanos = pauseNanos;
+        job.serial = lapsed ? LAPSED : 0;
+        (pauseNanos == 0 ? ready : postponed).add(job);
+    }
+
+    /** Returns false while what is to leave is on disk. */
+    private boolean fail(Job job, Value error, long pauseNanos, boolean lapsed) {
         TableRow row = table.row(job.id);
         boolean replaces = row.itemCount() > MOST_ERRORS || row.bytesFrom(1) > MOST_ERROR_BYTES;
         int keptItems = row.itemCount() - (replaces ? 1 : 0);
         if (job.attempts < definition.tries()) {
-            leased.remove(job);
-            job.time = table.nowNanos() + pauseNanos;
-            job.pauseNanos = pauseNanos;
+            requeue(job, pauseNanos, lapsed);
             save(job, State.WAITING, keptItems, List.of(error));
-            (pauseNanos == 0 ? ready : postponed).add(job);
             return true;
         }
         List<Value> items = table.pager.itemsOf(row, keptItems);
@@ -832,9 +883,10 @@ final class Jobs implements Kind {
         job.state = state;
         long code = State.BY_CODE.indexOf(state);
         long fourth = state == State.LEASED ? job.toldLeaseMillis : job.pauseNanos;
-        long[] marks = fourth > 0
-                ? new long[] {code, job.attempts, job.serial, fourth}
-                : new long[] {code, job.attempts, job.serial};
+        boolean mayGoUncounted = job.standing != Standing.COUNTED && (state == State.OFFERED || state == State.LEASED);
+        long[] marks = Arrays.copyOf(
+                new long[] {code, job.attempts, job.serial, fourth, job.standing.ordinal()},
+                mayGoUncounted ? 5 : fourth > 0 ? 4 : 3);
         long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
         table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.engine.keyed;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.Admin;
 import dev.tidelock.engine.PartReport;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,8 +75,11 @@ public final class KeyedBuffer extends Region {
     private long dueNanos = Kind.NEVER;
     private Timers.@Nullable Timer timer;
 
-    /** @param ends the part's, by their numbers */
-    public KeyedBuffer(LivePart part, KeyedStore store, List<OwnEnd> ends) {
+    /**
+     * @param ends the part's, by their numbers
+     * @param trail is asked for only by a jobs
+     */
+    public KeyedBuffer(LivePart part, KeyedStore store, List<OwnEnd> ends, Supplier<WorkTrail> trail) {
         super(
                 part,
                 new Fragment(
@@ -95,7 +100,7 @@ public final class KeyedBuffer extends Region {
                     hide(store.inner.get(queues.size()))));
         }
         table = new Table(store, part, queues, this::stir);
-        kind = Kind.of(table);
+        kind = Kind.of(table, trail);
         rightOfWay = new RightOfWay(
                 IntStream.range(0, store.inputs())
                         .filter(kind::takesResults)
@@ -152,6 +157,14 @@ public final class KeyedBuffer extends Region {
         if (store.held() > 0) {
             table.makeUpFor(arrearsNanos);
             kind.reorderWaits();
+        }
+    }
+
+    /** For a jobs: a take has got that retry, or without one, a client has come to take. */
+    public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
+        kind.noteTake(retry, confirms);
+        if (part.isRunning()) {
+            noteWork();
         }
     }
 
@@ -252,6 +265,12 @@ public final class KeyedBuffer extends Region {
         table.save(kind.surplus());
         table.queues.forEach(Queue::review);
         working = false;
+    }
+
+    private void noteWork() {
+        absorbed = false;
+        absorb.schedule();
+        stir();
     }
 
     /** There may be work. */
@@ -445,9 +464,7 @@ public final class KeyedBuffer extends Region {
         @Override
         public void used(long stepId) {
             kind.used(end, stepId);
-            absorbed = false;
-            absorb.schedule();
-            stir();
+            noteWork();
         }
 
         @Override

@@ -1,11 +1,13 @@
 package dev.tidelock.engine.keyed;
 
+import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.engine.buffer.Coupling;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +27,11 @@ interface Kind {
     /** It looks again this soon, while a queue {@linkplain Queue#awaitsSealing awaits sealing}. */
     long SEALING_NANOS = 5_000_000;
 
-    static Kind of(Table table) {
+    static Kind of(Table table, Supplier<WorkTrail> trail) {
         return switch (table.store.definition) {
             case Primitive.Delay delay -> new Delay(delay, table);
             case Primitive.Join join -> new Join(join, table);
-            case Primitive.Jobs jobs -> new Jobs(jobs, table);
+            case Primitive.Jobs jobs -> new Jobs(jobs, table, trail.get());
         };
     }
 
@@ -38,6 +40,9 @@ interface Kind {
 
     /** A step has used that end. It must write nothing here. */
     default void used(int end, long stepId) {}
+
+    /** See {@link KeyedBuffer#noteTake}. It must write nothing here. */
+    default void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {}
 
     /** See {@link Coupling#expect}. */
     default void expect(int input, Value item, int change) {}

@@ -171,6 +171,12 @@ final class Table {
         write(new Effect.DropRow(face, id));
     }
 
+    void noteConfirmingTakes() {
+        if (!store.hasConfirmingTakes()) {
+            part.write(new Effect.ConfirmingTakes(face));
+        }
+    }
+
     void addArrival(int input) {
         part.write(new Effect.Arrival(face, input));
     }

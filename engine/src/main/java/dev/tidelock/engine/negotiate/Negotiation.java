@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.model.Value;
 import java.util.List;
@@ -266,18 +265,6 @@ public final class Negotiation {
         }
     }
 
-    public void spreadEndedLeases(List<Long> stepIds, int from) {
-        for (int neighbour : tree.neighbours()) {
-            if (neighbour != from && (neighbour == tree.parent() || tree.isChild(neighbour))) {
-                region.send(
-                        neighbour,
-                        Messages.Message.newBuilder()
-                                .setEndedLeases(
-                                        Messages.EndedLeases.newBuilder().addAllSteps(stepIds)));
-            }
-        }
-    }
-
     public void receive(int neighbour, Messages.Message message) {
         introductions.noteNews();
         switch (message.getBodyCase()) {
@@ -288,12 +275,6 @@ public final class Negotiation {
                 }
             }
             case LOANS -> forward(message.getLoans());
-            case ENDED_LEASES -> {
-                List<Long> stepIds = message.getEndedLeases().getStepsList();
-                Set<Long> ended = Set.copyOf(stepIds);
-                Taker.ports(region).forEach(port -> port.askAgain(ended));
-                spreadEndedLeases(stepIds, neighbour);
-            }
             default -> throw new IllegalArgumentException("not a message for a region: " + message.getBodyCase());
         }
     }

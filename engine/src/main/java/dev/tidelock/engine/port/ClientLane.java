@@ -35,9 +35,6 @@ public final class ClientLane extends Lane {
     final KeptOutcomes kept;
     public final Chore sweep;
 
-    @Nullable
-    LatestSteps latestSteps;
-
     private @Nullable DurableWaiting durable;
     private List<Runnable> onceReleased = new ArrayList<>(0);
 
@@ -410,9 +407,6 @@ public final class ClientLane extends Lane {
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).answer(seq, outcome, durable);
         }
-        if (this.durable != null && port.kind() == End.Kind.TAKE && outcome.value() != null) {
-            this.durable.noteTaken(outcome.value());
-        }
         settledThrough(seq);
     }
 
@@ -426,9 +420,6 @@ public final class ClientLane extends Lane {
             for (PortSession listener : listeners) {
                 listener.answer(firstSeq, run, from, to, port.kind() == End.Kind.TAKE, durable);
             }
-        }
-        if (this.durable != null && port.kind() == End.Kind.TAKE) {
-            this.durable.noteTaken(run.items().getFirst());
         }
         settledThrough(firstSeq + run.count() - 1);
     }

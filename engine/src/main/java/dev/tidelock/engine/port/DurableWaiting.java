@@ -40,8 +40,6 @@ final class DurableWaiting {
 
     private @Nullable Absence lease;
 
-    /** Runs while the client is away with a job. */
-    private Timers.@Nullable Timer dismissal;
     /** Whether a request without a timeout may be waiting. */
     private boolean needsLease;
 
@@ -189,29 +187,11 @@ final class DurableWaiting {
 
     /** A session has come or gone. The lease runs while the client has none. */
     void noteSign() {
-        if (dismissal != null && lane.isConnected()) {
-            dismissal.cancel();
-            dismissal = null;
-        }
         if (lease != null) {
             lease.cancel();
         }
         boolean runs = needsLease && !lane.isConnected() && lane.waiting.count() > 0;
         lease = runs ? new Absence(context, this::endLease) : null;
-    }
-
-    /** The takes of a worker that is away end within half a job's lease, or they would get that job again until it had no tries left. */
-    void noteTaken(Value item) {
-        if (dismissal == null && EphemeralNames.isEphemeral(lane) && !lane.isConnected()) {
-            long leaseMillis = JobItems.leaseMillisOf(item);
-            if (leaseMillis > 0) {
-                dismissal = context.timers.after(
-                        Math.min(Absence.LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(leaseMillis / 2)), () -> {
-                            dismissal = null;
-                            lane.withdrawDetached();
-                        });
-            }
-        }
     }
 
     /** The log has any number of takes as one run, so they must take hardly more memory here. */

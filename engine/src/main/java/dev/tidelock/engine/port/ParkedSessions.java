@@ -114,6 +114,11 @@ public final class ParkedSessions {
         }
 
         @Override
+        public void confirmRetries() {
+            call(0, Session::confirmRetries);
+        }
+
+        @Override
         public void identify(long ticket) {
             call(0, session -> session.identify(ticket));
         }

@@ -8,7 +8,6 @@ import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.end.Hold;
 import dev.tidelock.engine.end.OwnEnd;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.end.Taker;
 import dev.tidelock.engine.part.Account;
 import dev.tidelock.engine.part.Budget;
 import dev.tidelock.engine.store.Effect;
@@ -32,7 +31,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A port. It has a lane for each client. */
-public final class PortEnd extends OwnEnd implements Taker.Port {
+public final class PortEnd extends OwnEnd {
 
     private final Map<String, Integer> clients = new HashMap<>();
     private final Map<Integer, ClientLane> lanes = new LinkedHashMap<>();
@@ -64,7 +63,7 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
 
-    private final List<ObjLongConsumer<Taker>> onTake = new ArrayList<>(0);
+    public final TakeWatchers takeWatchers = new TakeWatchers();
 
     /** An earlier leader pledged the port, and what was committed under that is not known yet. */
     public boolean recovering;
@@ -239,38 +238,21 @@ public final class PortEnd extends OwnEnd implements Taker.Port {
     @Override
     public void applied(Hold use, Effect.Use effect, boolean durable) {
         ClientLane lane = (ClientLane) requireNonNull(use.lane());
+        if (!takeWatchers.isEmpty() && effect.value() != null) {
+            takeWatchers.noteTaken(lane, use.index(), List.of(effect.value()));
+        }
         lane.settled(use.index(), effect, durable);
-        if (!onTake.isEmpty() && effect.value() != null) {
-            Taker taker = new JobHolder(this, lane.id, lane.waiting.count() > 0);
-            onTake.forEach(watcher -> watcher.accept(taker, use.stepId()));
-        }
-        if (Journal.isNegotiated(use.stepId()) && kind() == End.Kind.TAKE && effect.value() != null) {
-            if (lane.latestSteps == null) {
-                lane.latestSteps = new LatestSteps();
-            }
-            lane.latestSteps.add(use.stepId(), lane.waiting.count());
-        }
         super.applied(use, effect, durable);
     }
 
     @Override
     public void applied(Hold use, Effect.Run run, long itemBytes, boolean durable) {
-        ((ClientLane) requireNonNull(use.lane())).settled(use.index(), run, durable);
-        super.applied(use, run, itemBytes, durable);
-    }
-
-    @Override
-    public void watchTakes(ObjLongConsumer<Taker> watcher) {
-        onTake.add(watcher);
-    }
-
-    @Override
-    public void askAgain(Set<Long> stepIds) {
-        for (ClientLane lane : lanes()) {
-            if (lane.latestSteps != null && lane.waiting.count() > 0) {
-                lane.latestSteps.noteExpiry(lane, stepIds);
-            }
+        ClientLane lane = (ClientLane) requireNonNull(use.lane());
+        if (!takeWatchers.isEmpty()) {
+            takeWatchers.noteTaken(lane, use.index(), run.items());
         }
+        lane.settled(use.index(), run, durable);
+        super.applied(use, run, itemBytes, durable);
     }
 
     @Override

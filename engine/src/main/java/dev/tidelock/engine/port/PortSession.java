@@ -313,6 +313,9 @@ public final class PortSession implements Session {
     @Override
     public void confirmRetries() {
         confirms = true;
+        if (lane != null) {
+            lane.port.takeWatchers.noteConfirmingClient();
+        }
     }
 
     boolean confirms() {

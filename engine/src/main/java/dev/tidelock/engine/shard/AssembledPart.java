@@ -62,6 +62,7 @@ final class AssembledPart {
     private final Map<String, KeyedBuffer> keyed = new LinkedHashMap<>(0);
     private final Buffers buffers;
     private final Set<Integer> gone = new HashSet<>(0);
+    private @Nullable WorkTrails trails;
     private @Nullable Sampler sampler;
 
     AssembledPart(LivePart live, PartMemory partMemory, boolean halted) {
@@ -223,6 +224,9 @@ final class AssembledPart {
         cutRegions().forEach(region -> region.negotiation().greet(neighbour));
         buffers.greet(neighbour);
         live.revisions.greet(neighbour);
+        if (trails != null) {
+            trails.greet(neighbour);
+        }
     }
 
     void noteStopped(int shard) {
@@ -286,6 +290,9 @@ final class AssembledPart {
             case TIME -> live.clock.receive(neighbour, message.getTime());
             case REVISION -> live.revisions.receive(neighbour, message.getRevision());
             case SAMPLING -> sampler().receive(message.getRegion(), message.getSampling());
+            case WORK_TRAIL -> trails().receive(message.getWorkTrail());
+            case WORK_REPORT -> trails().receive(message.getWorkReport());
+            case BODY_NOT_SET -> {}
             case ITEMS -> buffers.receive(message.getItems());
             case CREDIT -> buffers.receive(message.getCredit());
             default -> region(message.getRegion()).negotiation().receive(neighbour, message);
@@ -301,6 +308,13 @@ final class AssembledPart {
             sampler = new Sampler(live, regions, keyed, buffers);
         }
         return sampler;
+    }
+
+    private WorkTrails trails() {
+        if (trails == null) {
+            trails = new WorkTrails(live, ports, keyed);
+        }
+        return trails;
     }
 
     private void giveUpMemory() {
@@ -320,7 +334,8 @@ final class AssembledPart {
             region.schedule();
         }
         for (KeyedStore stored : store.keyed()) {
-            KeyedBuffer buffer = new KeyedBuffer(live, stored, ends);
+            Region givesIn = ends.get(stored.face().index()).region;
+            KeyedBuffer buffer = new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name(), givesIn));
             keyed.put(stored.buffer.name(), buffer);
             ends.addAll(buffer.hiddenEnds);
         }

@@ -114,11 +114,6 @@ final class AssembledRegion extends Region implements Topology {
     }
 
     @Override
-    public void askFarTakersAgain(List<Long> stepIds) {
-        negotiation().spreadEndedLeases(stepIds, own.shard());
-    }
-
-    @Override
     public void roomChanged() {
         if (commit != null) {
             commit.coordinator.reconsider();

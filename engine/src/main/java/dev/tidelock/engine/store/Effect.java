@@ -317,6 +317,9 @@ public sealed interface Effect {
      */
     record Arrears(int end, ImmutableSortedMap<Long, Long> nanos) implements OnTable {}
 
+    /** A take that confirms its retries has come for the work of this jobs. Only from level 3 on. */
+    record ConfirmingTakes(int end) implements OnTable {}
+
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 

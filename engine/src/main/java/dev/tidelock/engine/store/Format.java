@@ -82,6 +82,9 @@ public final class Format {
     static final int ARREARS = 87;
     static final int EXACT_NAMES_PAGE = 88;
 
+    // From level 3 on.
+    static final int CONFIRMING_TAKES = 95;
+
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;
     static final int CONCATENATE = 76;

@@ -64,6 +64,7 @@ public final class KeyedStore {
     private TableRows rows = new TableRows();
     private Effect.Tally tally;
     private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
+    private boolean hasConfirmingTakes;
     private long rowHeapBytes;
     private long bareRowBytes;
     private long heapItemBytes;
@@ -101,6 +102,11 @@ public final class KeyedStore {
     /** See {@link Effect.Arrears}. */
     public ImmutableSortedMap<Long, Long> arrearsNanos() {
         return arrearsNanos;
+    }
+
+    /** See {@link Effect.ConfirmingTakes}. */
+    public boolean hasConfirmingTakes() {
+        return hasConfirmingTakes;
     }
 
     /** Whether it has just got its table from the other, which is in another deployment of its connector. */
@@ -219,6 +225,9 @@ public final class KeyedStore {
         if (!arrearsNanos.isEmpty()) {
             out.accept(new Effect.Arrears(face, arrearsNanos));
         }
+        if (hasConfirmingTakes) {
+            out.accept(new Effect.ConfirmingTakes(face));
+        }
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
         if (out instanceof StoreCopy copy) {
             KeyedStore target = requireNonNull(copy.target().end(face).keyed);
@@ -233,6 +242,7 @@ public final class KeyedStore {
     void apply(Effect.OnTable effect) {
         switch (effect) {
             case Effect.Tally next -> tally = next;
+            case Effect.ConfirmingTakes _ -> hasConfirmingTakes = true;
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
             case Effect.PageOut page ->

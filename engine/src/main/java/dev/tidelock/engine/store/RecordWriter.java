@@ -185,6 +185,7 @@ public final class RecordWriter {
             case Effect.DropRows drop -> numbers(Format.DROP_ROWS, drop.end());
             case Effect.Arrival arrival -> numbers(Format.ARRIVAL, arrival.end(), arrival.input());
             case Effect.DropArrivals drop -> numbers(Format.DROP_ARRIVALS, drop.end(), drop.kept());
+            case Effect.ConfirmingTakes takes -> numbers(Format.CONFIRMING_TAKES, takes.end());
             case Effect.Tally tally ->
                 numbers(Format.TALLY, tally.end(), tally.timeNanos(), tally.surplus(), tally.cursor());
             case Effect.Arrears arrears -> {

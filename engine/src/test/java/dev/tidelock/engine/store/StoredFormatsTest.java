@@ -124,6 +124,7 @@ class StoredFormatsTest {
                                 new Effect.Await(
                                         1, 0, 2, 9, new Effect.Terms(5, 0, null, new Bearer(Long.MAX_VALUE, 7))),
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
+                                new Effect.ConfirmingTakes(1),
                                 new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
                                 new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
                 .toList();

@@ -17,10 +17,6 @@ final class PingAdvice {
 
     private int toldMillis = FIRST_MILLIS;
 
-    int toldMillis() {
-        return toldMillis;
-    }
-
     /** Whether the client has yet to hear that it is one of a crowd. A busy one never pings, but fails over differently. */
     boolean isNews(long streams) {
         return toldMillis == FIRST_MILLIS && streams >= CROWD;

@@ -58,7 +58,6 @@ final class PortStream extends ServerCall.Listener<Request> {
     private @Nullable ReaderRelief readerRelief;
     private @Nullable FeedSession feed;
     private @Nullable Relay relay;
-    private @Nullable WorkerWatch workerWatch;
     private boolean reconnects;
     private boolean checkedIn;
     private boolean ending;
@@ -234,27 +233,11 @@ final class PortStream extends ServerCall.Listener<Request> {
             atEnd.add(ports.hearing().add(admitted, streamTransport.heardAtNanos()));
             session.beginStream(Objects.requireNonNull(accessGrant).bearer());
             backpressure.watch(session);
-            if (reconnects && route.operation() == Operation.TAKE) {
-                workerWatch = new WorkerWatch(
-                        ports.leaseMillis(admitted), pingAdvice, liveness, thread, () -> dismiss(open, route));
-                atEnd.add(workerWatch::stop);
-            }
             serve(session, backpressure.isSwamped() ? backpressure.check(first.request(), admitted) : first);
         }
     }
 
-    /** A worker's takes go even if they are saved, since the buffer keeps each job. */
-    private void dismiss(Open silent, Route route) {
-        if (silent.getEphemeral()) {
-            Objects.requireNonNull(session).close();
-        }
-        send(Response.newBuilder().setRedirect(ports.redirect(route.shard())).build());
-    }
-
     private void serve(ShardSession shard, Batch batch) {
-        if (workerWatch != null) {
-            workerWatch.heard(batch.request());
-        }
         if (readerRelief != null) {
             readerRelief.hear(batch.request());
         }
@@ -292,9 +275,6 @@ final class PortStream extends ServerCall.Listener<Request> {
         }
         writer.add(response);
         backpressure.answered(response);
-        if (workerWatch != null) {
-            workerWatch.answered(response);
-        }
         if (response.rest().hasRedirect()) {
             metrics.redirected();
         }

@@ -96,11 +96,6 @@ public final class Completions {
         return highestSeq;
     }
 
-    /** Null unless the last is a take. */
-    public @Nullable Value lastItem() {
-        return last != null && last.takes ? items[count - 1] : null;
-    }
-
     int encodedBytes() {
         int bytes = 0;
         for (Run run = first; run != null; run = run.next) {

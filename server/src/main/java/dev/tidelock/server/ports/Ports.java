@@ -30,13 +30,9 @@ public final class Ports {
     /** This server may be the one that is cut off, so in the end a client must try another. */
     private static final long LONGEST_HOLD_MILLIS = 1000;
 
-    private static final int MOST_LEASES = 4096;
-
     final ClosedPortNotices closedPortNotices = new ClosedPortNotices();
 
     private final Hearing hearing = new Hearing();
-    private final LoadingCache<String, AtomicLong> leasesMillis =
-            CacheBuilder.newBuilder().maximumSize(MOST_LEASES).build(CacheLoader.from(() -> new AtomicLong()));
 
     private final Venue member;
     private final Directory directory;
@@ -174,11 +170,6 @@ public final class Ports {
         Runnable withdraw = leaderWatch.onLeader(shard, leader == null ? null : leader.id(), () -> held.complete(null));
         return Time.completeOnTimeout(held, Duration.ofMillis(LONGEST_HOLD_MILLIS))
                 .thenRun(withdraw);
-    }
-
-    /** Where the streams of a port note the lease of the jobs that it gives. */
-    public AtomicLong leaseMillis(PortClient client) {
-        return leasesMillis.getUnchecked(client.address());
     }
 
     public Hearing hearing() {

@@ -2,171 +2,237 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Session;
+import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** A worker that has takes waiting lets a lease end. */
+/** Workers let leases end, of one job that has three tries of a second each. */
 class SilentWorkerTest {
-    private static final String DIRECT = "sync(w, work)";
-    private static final String FAR = "sync(w, m) sync(m, work)";
+    private static final Way DIRECT = new Way("sync(w, work)", "work=0");
+    private static final Way FAR = new Way("sync(w, m) sync(m, work)", "m=1 work=2");
 
-    @ParameterizedTest
-    @ValueSource(strings = {DIRECT, "transformer<\"[value]\">(w, work)"})
-    void itGetsNoSecondAttemptUntilItAsksAgain(String way) {
-        Lockstep cluster = jobs(way);
-        Service worker = cluster.open("work");
-        worker.takeAll(3);
-        cluster.run(5);
-        cluster.open("in").put(item(1));
-        cluster.run(5000);
-        assertThat(worker.hears()).containsExactly("1 completed", "2 unknown", "3 unknown");
-        worker.session.take(2, Session.NO_TIMEOUT);
-        assertThat(worker.hears()).containsExactly("2 completed");
-        assertThat(worker.taken.getLast().bytes().toStringUtf8()).contains("\"attempt\":2");
+    /** From the buffer's {@code w} to the port. */
+    private record Way(String channels, String placement) {
+        String definition() {
+            return "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) "
+                    + channels + " }";
+        }
+
+        String shards() {
+            return "in=0 w=0 result=0 out=0 failed=0 " + placement;
+        }
+
+        Lockstep deploy() {
+            return new Lockstep(definition(), shards());
+        }
+    }
+
+    static Stream<Way> ways() {
+        return Stream.of(
+                DIRECT,
+                new Way("transformer<\"[value]\">(w, work)", "work=0"),
+                new Way("lossy(w, work) syncdrain(w, work)", "work=0"),
+                new Way("sync(w, work)", "work=1"),
+                FAR,
+                new Way("fifo1(w, work)", "work=0"),
+                new Way("fifo<4>(w, work)", "work=1"),
+                new Way("sync(w, m) fifo1(m, n) transformer<\"[value]\">(n, work)", "m=1 n=2 work=0"),
+                new Way("delay<\"5ms\", 4>(w, m) sync(m, work)", "m=0 work=1"));
     }
 
     @ParameterizedTest
-    @CsvSource({"m=0 work=1, 3", "m=1 work=2, 3", "m=0 work=1, 100"})
-    void alsoAtAPortOnAnotherShard(String placement, int takes) {
-        Lockstep cluster = jobs(FAR, placement);
+    @MethodSource("ways")
+    void oneThatConfirmsCostsAJobOneTry(Way way) {
+        Lockstep cluster = way.deploy();
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(6);
+        putJob(cluster, 7000);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 2, 2, 2, 2);
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("ways")
+    void anyOtherUsesUpItsTriesThoughOneThatConfirmsWasThere(Way way) {
+        Lockstep cluster = way.deploy();
+        confirming(cluster, "idle");
         Service worker = cluster.open("work");
-        worker.takeAll(takes);
-        cluster.run(50);
-        cluster.open("in").putAll(Collections.nCopies(takes / 2, item(1)));
-        cluster.run(200);
-        worker.session.done(takes / 2);
-        cluster.run(5000);
-        assertThat(worker.taken).hasSize(takes / 2);
-        assertThat(worker.hears()).endsWith(takes + " unknown");
+        worker.takeAll(6);
+        putJob(cluster, 5000);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 3);
+        assertThat(failures(cluster)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("ways")
+    void aRetryCountsOnceResultHasHadItsTicket(Way way) {
+        Lockstep cluster = way.deploy();
+        Service worker = confirming(cluster, "dying");
+        Service results = cluster.open("result");
+        worker.takeAll(6);
+        putJob(cluster, 1500);
+        results.put(renewal(ticket(worker).replaceFirst("\\d+$", "0")));
+        cluster.run(900);
+        assertThat(attempts(worker)).as("a renewal that does not confirm").containsExactly(1, 2);
+        for (int retry = 0; retry < 2; retry++) {
+            cluster.run(500);
+            results.put(renewal(ticket(worker)));
+            cluster.run(900);
+        }
+        cluster.run(500);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 2, 3);
+        assertThat(failures(cluster)).singleElement().asString().containsPattern("(\"lease expired\",?){3}]");
+    }
+
+    @ParameterizedTest
+    @MethodSource("ways")
+    void eachKindOfTakeIsRememberedThroughFailovers(Way way) throws IOException {
+        Lockstep cluster = way.deploy();
+        putJob(cluster, 0);
+        List<Boolean> kinds = List.of(true, true, false, true, true, false);
+        for (int turn = 0; turn < kinds.size(); turn++) {
+            assertThat(failures(cluster)).isEmpty();
+            Service worker = kinds.get(turn) ? confirming(cluster, "w" + turn) : cluster.open("work", "w" + turn);
+            worker.take();
+            cluster.runUntil(2000, () -> !worker.taken.isEmpty());
+            cluster.run(100);
+            for (int shard : List.copyOf(cluster.shards())) {
+                cluster.restart(shard);
+            }
+            cluster.run(100);
+        }
+        cluster.run(2000);
+
+        assertThat(failures(cluster)).hasSize(1);
     }
 
     @Test
-    void butThereNeitherAnotherWorkerIsAskedNorOneThatTakesOneAtATime() {
-        Lockstep cluster = jobs(FAR, "m=0 work=1");
-        Service worker = cluster.open("work");
-        worker.take();
-        cluster.open("in").put(item(1));
-        cluster.run(200);
-        Service other = cluster.open("work", "other");
-        other.takeAll(2);
-        cluster.run(50);
-        worker.take();
-        cluster.run(1300);
-        assertThat(other.hears()).containsExactly("1 completed");
-        assertThat(worker.hears()).containsExactly("1 completed");
-    }
-
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void alsoIfItHasANameAndItsTakesAreSaved() {
-        Lockstep cluster = jobs("lossy(w, work) syncdrain(w, work)");
-        cluster.open("work").takeAll(3);
-        cluster.run(5);
-        cluster.open("in").put(item(1));
-        Service failed = cluster.open("failed");
-        failed.take();
-        cluster.run(5000);
-
-        assertThatThrownBy(() -> assertThat(failed.taken).isEmpty()).isInstanceOf(AssertionError.class);
-    }
-
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void alsoBehindABuffer() {
-        Lockstep cluster = jobs("fifo1(w, work)");
-        Service worker = worker(cluster);
-        worker.takeAll(2);
-        cluster.open("in").put(item(1));
-        cluster.run(1500);
-        assertThatThrownBy(() -> assertThat(worker.hears()).containsExactly("1 completed", "2 unknown"))
-                .isInstanceOf(AssertionError.class);
-    }
-
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void alsoIfAnEarlierLeaderGaveItTheJob() throws IOException {
-        Lockstep cluster = jobs(DIRECT);
-        worker(cluster).take();
-        cluster.open("in").put(item(1));
+    void aSavedTakeStillConfirmsUnderTheNextLeader() throws IOException {
+        Lockstep cluster = new Way("lossy(w, work) syncdrain(w, work)", "work=0").deploy();
+        confirming(cluster, "silent").takeAll(6);
         cluster.run(50);
         cluster.restart(0);
-        Service worker = worker(cluster);
-        worker.session.take(2, Session.NO_TIMEOUT);
-        cluster.run(5000);
-        assertThatThrownBy(() -> assertThat(worker.hears()).endsWith("2 unknown"))
-                .isInstanceOf(AssertionError.class);
+        putJob(cluster, 7000);
+
+        assertThat(failures(cluster)).isEmpty();
     }
 
     @Test
-    void anotherWorkerIsNotAskedAgain() {
-        Lockstep cluster = jobs(DIRECT);
-        worker(cluster).takeAll(3);
-        cluster.run(5);
-        Service other = cluster.open("work");
-        other.takeAll(2);
-        cluster.open("in").put(item(1));
+    void aRetryThatNobodyHasTakenFromABufferIsFree() {
+        Lockstep cluster = new Way("fifo<4>(w, work)", "work=1").deploy();
+        confirming(cluster, "silent").take();
+        putJob(cluster, 7000);
+
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void butOneThatAFilterDropsCounts() {
+        Lockstep cluster = new Way("filter<\"value.job != 1\">(w, work)", "work=0").deploy();
+        confirming(cluster, "idle").take();
+        putJob(cluster, 4000);
+
+        assertThat(failures(cluster)).hasSize(1);
+    }
+
+    @Test
+    void aReaderOfCopiesMakesNoRetryCount() {
+        Lockstep cluster = new Lockstep(
+                DIRECT.definition().replace("(in, work,", "(in, copy, work,").replace(" }", " fifo1(w, copy) }"),
+                DIRECT.shards() + " copy=1");
+        cluster.open("copy").takeAll(9);
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(4);
+        putJob(cluster, 5000);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 2, 2);
+    }
+
+    @Test
+    void aReportThatIsLostLeavesTheRetryFree() {
+        Lockstep cluster = new Way("fifo1(w, work)", "work=1").deploy();
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(3);
+        putJob(cluster, 900);
+        cluster.host(1).delayed = true;
         cluster.run(1500);
-        assertThat(other.hears()).containsExactly("1 completed");
-    }
-
-    @Test
-    void norIsAnIdleWorkerIfTheHolderIsNotKnown() {
-        Lockstep cluster = jobs("fifo1(w, work)");
-        cluster.open("work").takeAll(3);
-        cluster.run(5);
-        Service idle = worker(cluster);
-        idle.session.take(1, 0);
-        cluster.run(5);
-        idle.session.take(2, Session.NO_TIMEOUT);
-        cluster.open("in").put(item(1));
-        cluster.run(1500);
-
-        assertThat(idle.taken).hasSize(1);
-    }
-
-    @Test
-    void norIsAWorkerThatReadsCopiesBehindALossy() {
-        Lockstep cluster = jobs("lossy(w, work)");
-        Service reader = worker(cluster);
-        reader.takeAll(2);
-        cluster.run(5);
-        cluster.open("in").put(item(1));
-        cluster.run(1500);
-
-        assertThat(reader.taken).hasSize(2);
-    }
-
-    @Test
-    void norIsOneThatTakesOneAtATime() {
-        Lockstep cluster = jobs(DIRECT);
-        Service worker = cluster.open("work");
+        cluster.elect(1);
+        worker = confirming(cluster, "next");
         worker.take();
-        cluster.open("in").put(item(1));
+        cluster.run(500);
+
+        assertThat(attempts(worker)).containsExactly(2);
+    }
+
+    @Test
+    void aChangeKeepsWhatIsKnownOfARetry() {
+        Lockstep cluster = DIRECT.deploy();
+        confirming(cluster, "silent").takeAll(2);
+        putJob(cluster, 1500);
+        cluster.change(FAR.definition(), FAR.shards()).carryOut();
+        Service next = cluster.open("work");
+        next.take();
+        cluster.run(1500);
+
+        assertThat(attempts(next)).containsExactly(2);
+    }
+
+    @Test
+    void aTicketTellsThatTheLastLeaseRanOut() {
+        Lockstep cluster = DIRECT.deploy();
+        Service worker = confirming(cluster, "worker");
+        worker.takeAll(3);
+        putJob(cluster, 100);
+        assertThat(ticket(worker)).matches("\\d+-[0-7].*");
+        cluster.run(1000);
+        assertThat(ticket(worker)).matches("\\d+-[89a-f].*");
+        cluster.open("result").put(Value.json("{\"ticket\":\"" + ticket(worker) + "\",\"error\":0}"));
+        cluster.run(100);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 3);
+        assertThat(ticket(worker)).matches("\\d+-[0-7].*");
+    }
+
+    private static Service confirming(Lockstep cluster, String client) {
+        Service worker = cluster.open("work", client);
+        worker.session.confirmRetries();
+        return worker;
+    }
+
+    private static void putJob(Lockstep cluster, int thenMillis) {
         cluster.run(50);
-        worker.take();
-        cluster.run(1500);
-        assertThat(worker.hears()).containsExactly("1 completed", "2 completed");
+        cluster.open("in").put(item(1));
+        cluster.run(thenMillis);
     }
 
-    private static Service worker(Lockstep cluster) {
-        return new Service(cluster, "work");
+    private static List<Value> failures(Lockstep cluster) {
+        Service failed = cluster.open("failed", "at-" + cluster.millis());
+        failed.session.take(1, 0);
+        cluster.run(20);
+        return failed.taken;
     }
 
-    private static Lockstep jobs(String way) {
-        return jobs(way, "work=0");
+    private static List<Integer> attempts(Service worker) {
+        return worker.taken.stream()
+                .map(work -> Values.exactTree(work).findPath("attempt").asInt())
+                .toList();
     }
 
-    private static Lockstep jobs(String way, String placement) {
-        return new Lockstep(
-                "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) " + way
-                        + " }",
-                "in=0 w=0 result=0 out=0 failed=0 " + placement);
+    private static String ticket(Service worker) {
+        return Values.exactTree(worker.taken.getLast()).findPath("ticket").asText();
+    }
+
+    private static Value renewal(String ticket) {
+        return Value.json("{\"ticket\":\"" + ticket + "\",\"extend\":true}");
     }
 }

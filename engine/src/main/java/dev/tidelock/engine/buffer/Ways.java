@@ -1,0 +1,193 @@
+package dev.tidelock.engine.buffer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidelock.model.Buffer;
+import dev.tidelock.model.Connector;
+import dev.tidelock.model.Cut;
+import dev.tidelock.model.End;
+import dev.tidelock.model.Fragment;
+import dev.tidelock.model.Part;
+import dev.tidelock.model.Primitive;
+import dev.tidelock.model.Rule;
+import dev.tidelock.model.Term;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The ways that items can take through one part, as a directed graph. */
+public final class Ways {
+    /** A way that goes on in a neighbour, which knows it by the same name. */
+    public record Crossing(String name, int neighbour) {}
+
+    public static final class Place {
+        final List<Place> next = new ArrayList<>(1);
+        final List<Place> previous = new ArrayList<>(1);
+        private final List<String> takePorts = new ArrayList<>(0);
+        private final List<Crossing> crossings = new ArrayList<>(0);
+
+        public List<String> takePorts() {
+            return takePorts;
+        }
+
+        public List<Crossing> crossings() {
+            return crossings;
+        }
+
+        void leadTo(Place other) {
+            next.add(other);
+            other.previous.add(this);
+        }
+    }
+
+    /** A buffer or a cell. */
+    record Holder(Place entrance, Place exit) {}
+
+    final Map<String, Holder> holders = new LinkedHashMap<>();
+    final Set<Place> exits = new HashSet<>();
+
+    /** By a name that the other part has too. */
+    final Map<String, Place> shared = new LinkedHashMap<>();
+
+    /** The node that each reading end of a buffer gives to. */
+    private final Map<String, Place> behindEnds = new HashMap<>();
+
+    public Ways(Part part) {
+        for (Buffer buffer : part.buffers()) {
+            if (buffer.writerShard() != buffer.readerShard()) {
+                Holder halves = holder(buffer.name());
+                shared.put("into " + buffer.name(), halves.entrance);
+                shared.put("out of " + buffer.name(), halves.exit);
+                if (buffer.writerShard() == part.shard()) {
+                    halves.entrance.crossings.add(new Crossing("into " + buffer.name(), buffer.readerShard()));
+                }
+            }
+        }
+        part.fragments().forEach(this::add);
+    }
+
+    /** Where the items of a buffer's reading end go. */
+    public Place behind(String end) {
+        return requireNonNull(behindEnds.get(end));
+    }
+
+    public Place shared(String name) {
+        return requireNonNull(shared.get(name));
+    }
+
+    public boolean isExitOfHolder(Place place) {
+        return exits.contains(place);
+    }
+
+    /** Adds the places that an item can get to from there, and returns those that are new. */
+    public List<Place> follow(Place from, Set<Place> reached) {
+        List<Place> found = new ArrayList<>();
+        Deque<Place> open = new ArrayDeque<>(List.of(from));
+        for (Place place = open.poll(); place != null; place = open.poll()) {
+            if (reached.add(place)) {
+                found.add(place);
+                open.addAll(place.next);
+            }
+        }
+        return found;
+    }
+
+    private void add(Fragment fragment) {
+        List<Place> nodes =
+                Stream.generate(Place::new).limit(fragment.nodes().size()).toList();
+        Place failures = new Place();
+        for (End end : fragment.ends()) {
+            String name = Buffer.nameAt(end.name());
+            if (end.kind() == End.Kind.PUSH) {
+                (end.node() == End.NO_NODE ? failures : nodes.get(end.node())).leadTo(holder(name).entrance);
+            } else if (end.kind() == End.Kind.POP) {
+                holder(name).exit.leadTo(nodes.get(end.node()));
+                behindEnds.put(end.name(), nodes.get(end.node()));
+            } else if (end.kind() == End.Kind.TAKE) {
+                nodes.get(end.node()).takePorts.add(end.name());
+            }
+        }
+        for (Cut cut : fragment.cuts()) {
+            Place wire = new Place();
+            String name = "wire " + fragment.region() + "." + cut.wire();
+            shared.put(name, wire);
+            if (cut.outgoing()) {
+                wire.crossings.add(new Crossing(name, cut.neighbour()));
+                nodes.get(cut.node()).leadTo(wire);
+            } else {
+                wire.leadTo(nodes.get(cut.node()));
+            }
+        }
+        for (Fragment.Atom atom : fragment.atoms()) {
+            Place channel = new Place();
+            atom.inputs().forEach(node -> nodes.get(node).leadTo(channel));
+            if (atom.primitive() instanceof Primitive.Rules rules) {
+                List<Holder> cells = atom.cells().stream()
+                        .map(end ->
+                                holder(Buffer.nameAt(fragment.ends().get(end).name())))
+                        .toList();
+                cells.forEach(cell -> cell.exit.leadTo(channel));
+                List<Place> inputs = atom.inputs().stream().map(nodes::get).toList();
+                List<Place> outputs = atom.outputs().stream().map(nodes::get).toList();
+                rules.rules().forEach(rule -> add(rule, inputs, outputs, cells));
+            } else if (!takesResults(atom.primitive())) {
+                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node)));
+            }
+            if (mayFail(atom.primitive())) {
+                channel.leadTo(failures);
+            }
+        }
+    }
+
+    private static void add(Rule rule, List<Place> inputs, List<Place> outputs, List<Holder> cells) {
+        for (Rule.Assignment output : rule.outputs()) {
+            sources(output.term(), rule, inputs, cells).forEach(source -> source.leadTo(outputs.get(output.target())));
+        }
+        for (Rule.Assignment update : rule.updates()) {
+            sources(update.term(), rule, inputs, cells)
+                    .forEach(source -> source.leadTo(cells.get(update.target()).entrance));
+        }
+    }
+
+    /** What a term is made from, so not a token that only opens a gate. A constant stands for the items that its rule takes. */
+    private static Stream<Place> sources(Term term, Rule rule, List<Place> inputs, List<Holder> cells) {
+        return switch (term) {
+            case Term.Input(int index) -> Stream.of(inputs.get(index));
+            case Term.Memory(int cell) -> Stream.of(cells.get(cell).exit);
+            case Term.Cel cel -> cel.arguments().stream().flatMap(argument -> sources(argument, rule, inputs, cells));
+            case Term.Constant _ -> rule.inputs().stream().map(inputs::get);
+            case Term.Empty _ -> Stream.empty();
+        };
+    }
+
+    /** A result ends work, so its way stays open. */
+    private static boolean takesResults(Primitive channel) {
+        return channel instanceof Primitive.InletCheck(Primitive.Jobs _, int input) && input == Primitive.Jobs.RESULT;
+    }
+
+    private static boolean mayFail(Primitive channel) {
+        return switch (channel) {
+            case Primitive.Filter _, Primitive.Transformer _, Primitive.Rules _, Primitive.InletCheck _ -> true;
+            default -> false;
+        };
+    }
+
+    Holder holder(String name) {
+        return holders.computeIfAbsent(name, _ -> {
+            Holder holder = new Holder(new Place(), new Place());
+            holder.entrance.leadTo(holder.exit);
+            exits.add(holder.exit);
+            return holder;
+        });
+    }
+}

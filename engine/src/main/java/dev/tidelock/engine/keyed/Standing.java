@@ -1,0 +1,29 @@
+package dev.tidelock.engine.keyed;
+
+/**
+ * What is known of who got a job's current attempt, and so whether that counts if its lease runs out. Rows store the ordinals.
+ *
+ * <pre>
+ *   UNCLAIMED -> DELIVERED -> UNCONFIRMED -> COUNTED      (any may be skipped)
+ * </pre>
+ */
+enum Standing {
+    /** A first attempt, or a retry whose ticket {@code result} has had. */
+    COUNTED,
+    /** A take that confirms has got the retry. Others may have read copies. */
+    UNCONFIRMED,
+    /** Only takes that do not confirm are known to have got it. */
+    DELIVERED,
+    /** No port has told of it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. */
+    UNCLAIMED;
+
+    Standing after(boolean takeConfirms) {
+        Standing told = takeConfirms ? UNCONFIRMED : DELIVERED;
+        return compareTo(told) < 0 ? this : told;
+    }
+
+    /** @param mayGoUntold whether a take that confirms may get it, or have got it, with no word of that yet */
+    boolean counts(boolean mayGoUntold) {
+        return this == UNCLAIMED ? !mayGoUntold : this != UNCONFIRMED;
+    }
+}

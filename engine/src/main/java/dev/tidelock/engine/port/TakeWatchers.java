@@ -1,0 +1,45 @@
+package dev.tidelock.engine.port;
+
+import dev.tidelock.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Those who watch one port's takes. */
+public final class TakeWatchers {
+    private final List<TakeWatcher> watchers = new ArrayList<>(0);
+    private boolean hadConfirmingClient;
+
+    public void add(TakeWatcher watcher) {
+        watchers.add(watcher);
+        if (hadConfirmingClient) {
+            watcher.noteConfirmingClient();
+        }
+    }
+
+    void noteConfirmingClient() {
+        if (!hadConfirmingClient) {
+            hadConfirmingClient = true;
+            watchers.forEach(TakeWatcher::noteConfirmingClient);
+        }
+    }
+
+    /** Takes from {@code firstSeq} on get the items, and are about to be settled. One that only an earlier leader knew tells nothing. */
+    void noteTaken(ClientLane lane, long firstSeq, List<Value> items) {
+        for (int place = 0; place < items.size(); place++) {
+            List<PortSession> askers = lane.waiting.sessions(firstSeq + place);
+            boolean confirms = askers.stream().anyMatch(PortSession::confirms);
+            if (confirms) {
+                noteConfirmingClient();
+            }
+            if (!askers.isEmpty()) {
+                for (TakeWatcher watcher : watchers) {
+                    watcher.noteTaken(items.get(place), confirms);
+                }
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return watchers.isEmpty();
+    }
+}
