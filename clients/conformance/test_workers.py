@@ -1,12 +1,14 @@
 """Each client's worker, all at once, on buffers with a lease of 2 s and three tries.
 
 The programs print a line when a handler starts, and the error if the worker fails. At the end of their input they close
-the connection. A job tells its handler what to do: wait for the file `awaits`; throw in its first `failures` attempts,
+the connection. A job tells its handler what to do: wait for the file `awaits`, or in attempt 3 for `lastAwaits`; keep
+the language's one thread or lock for `hogsMs`; end the process if it `kills`; throw in its first `failures` attempts,
 with `retryMs` if it has that; and return a string of so many `letters`, or the JSON `text`, or else the attempt.
 """
 
 import itertools
 import json
+import select
 import signal
 import subprocess
 import threading
@@ -108,7 +110,7 @@ def for_each_worker(test: Callable[["Workers", Queue], None]) -> Callable[["Work
 class Workers(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
-        _deploy("workers", 40)
+        _deploy("workers", 50)
 
     @for_each_worker
     def test_reports_results_and_errors(self, queue: Queue) -> None:
@@ -191,6 +193,50 @@ class Workers(unittest.TestCase):
         with queue.cluster.reader(queue.port("failed")) as failed:
             self.assertNotIsInstance(failed.take(0), tidelock.Completed)
         self.assertEqual(max(queue.take("out", "value", 2)), 2)
+
+    @for_each_worker
+    def test_a_job_that_kills_its_worker_fails_no_other(self, queue: Queue) -> None:
+        """One of the others is at its last try when the first worker dies."""
+        gated = {"awaits": str(queue.gate)}
+        queue.put({"failures": 2, "lastAwaits": str(queue.gate)})
+        worker = queue.start(8, starts=3)
+        queue.put({"kills": True, "awaits": f"{queue.gate}-kill"}, gated, gated)
+        assert worker.stdout is not None
+        [worker.stdout.readline() for _ in range(3)]
+        queue.gate.with_name(f"{queue.gate.name}-kill").touch()
+        worker.wait()
+        queue.gate.touch()
+        for _ in range(2):
+            queue.start(8).wait()
+        queue.start(8)
+
+        self.assertCountEqual(queue.take("out", "value", 3), [3, 2, 2])
+        self.assertEqual(queue.take("failed", "errors"), [["lease expired"] * 3])
+
+    @for_each_worker
+    def test_runs_a_job_whose_lease_ran_out_by_itself(self, queue: Queue) -> None:
+        queue.put_gated(3)
+        queue.start(3, starts=3).kill()
+        worker = queue.start(8, starts=1)
+        queue.put({})
+        time.sleep(LEASE_SECONDS * 1.5)
+        assert worker.stdout is not None
+        self.assertFalse(select.select([worker.stdout], [], [], 0)[0])
+        with queue.cluster.reader(queue.port("out")) as out:
+            self.assertNotIsInstance(out.take(0), tidelock.Completed)
+        queue.gate.touch()
+
+        self.assertCountEqual(queue.take("out", "value", 4), [2, 2, 2, 1])
+        _close(worker)
+        self.assertEqual(_rest_of_output(worker), "started\n" * 3)
+
+    @for_each_worker
+    def test_renews_while_a_handler_keeps_the_process_busy(self, queue: Queue) -> None:
+        queue.put({"hogsMs": LEASE_SECONDS * 2000})
+        queue.start(2, starts=1)
+        queue.put({})
+
+        self.assertEqual(queue.take("out", "value", 2), [1, 1])
 
     @for_each_worker
     def test_replaces_sessions_that_end(self, queue: Queue) -> None:

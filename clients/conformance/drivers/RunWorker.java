@@ -32,8 +32,16 @@ public final class RunWorker {
     private static Payload handle(Job job) throws IOException, InterruptedException {
         System.out.println("started");
         JsonNode orders = JSON.readTree(job.value().text());
-        while (!Files.exists(Path.of(orders.path("awaits").asText("/")))) {
+        String awaited = job.attempt() == 3 && orders.has("lastAwaits") ? "lastAwaits" : "awaits";
+        while (!Files.exists(Path.of(orders.path(awaited).asText("/")))) {
             Thread.sleep(10);
+        }
+        long endNanos = System.nanoTime() + orders.path("hogsMs").asLong() * 1_000_000;
+        while (System.nanoTime() < endNanos) {
+            Thread.onSpinWait();
+        }
+        if (orders.has("kills")) {
+            Runtime.getRuntime().halt(1);
         }
         if (job.attempt() <= orders.path("failures").asInt()) {
             String message = "attempt \"" + job.attempt() + "\" på kaj";

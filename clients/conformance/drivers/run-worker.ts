@@ -6,6 +6,9 @@ import { connect, type Job, Payload, RetryLater, TidelockError } from "tidelock"
 
 interface Orders {
   awaits?: string;
+  lastAwaits?: string;
+  hogsMs?: number;
+  kills?: boolean;
   failures?: number;
   retryMs?: number;
   letters?: number;
@@ -14,7 +17,10 @@ interface Orders {
 
 async function handle({ attempt, value }: Job<Orders>): Promise<unknown> {
   console.log("started");
-  while (!existsSync(value.awaits ?? "/")) await sleep(10);
+  const awaited = (attempt === 3 ? value.lastAwaits : undefined) ?? value.awaits ?? "/";
+  while (!existsSync(awaited)) await sleep(10);
+  if (value.hogsMs) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, value.hogsMs);
+  if (value.kills) process.kill(process.pid, "SIGKILL");
   if (attempt <= (value.failures ?? 0)) {
     const message = `attempt "${attempt}" på kaj`;
     throw value.retryMs === undefined ? new Error(message) : new RetryLater(message, value.retryMs);

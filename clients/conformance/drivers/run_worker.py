@@ -1,6 +1,7 @@
 """run_worker.py blocking|asyncio WORK RESULT CONCURRENCY: the worker of ../test_workers.py."""
 
 import asyncio
+import ctypes
 import os
 import sys
 import threading
@@ -14,10 +15,14 @@ style, work, result, concurrency = sys.argv[1:]
 
 def begin(job: tidelock.Job) -> str:
     os.write(1, b"started\n")
-    return str(job.value.get("awaits", "/"))
+    return str((job.attempt == 3 and job.value.get("lastAwaits")) or job.value.get("awaits", "/"))
 
 
 def end(job: tidelock.Job) -> object:
+    if "hogsMs" in job.value:
+        ctypes.PyDLL(None).usleep(job.value["hogsMs"] * 1000)  # It keeps the interpreter's lock.
+    if "kills" in job.value:
+        os._exit(1)
     if job.attempt <= job.value.get("failures", 0):
         message = f'attempt "{job.attempt}" på kaj'
         delay_millis = job.value.get("retryMs")

@@ -1,8 +1,9 @@
 import { inspect } from "node:util";
 import { Payload, toPayload } from "./values.js";
 
-/** A ticket ends with its lease, in milliseconds. */
+/** A ticket ends with its lease, in milliseconds. The top bit of its middle part says that the last lease ran out. */
 const TICKET = /^\d+-[0-9a-f]+-(\d{1,18})$/;
+const LAPSED = /^\d+-[89a-f]/;
 /** Two renewals in a row may be late. */
 const RENEWALS_PER_LEASE = 3;
 /** Node would run a longer timer at once. */
@@ -57,7 +58,19 @@ export class Lease {
     }
   }
 
+  /** Whether it may have killed its last worker. */
+  get lapsed(): boolean {
+    return LAPSED.test(this.job.ticket);
+  }
+
+  /** With a lease of 0 in it, a ticket renews a retry without making it count. */
   renewal(): Payload {
+    const { ticket, attempt } = this.job;
+    return toPayload({ ticket: attempt === 1 ? ticket : ticket.replace(/\d+$/, "0"), extend: true });
+  }
+
+  /** From then on the attempt counts, even if nothing more is heard of it. */
+  confirmation(): Payload {
     return toPayload({ ticket: this.job.ticket, extend: true });
   }
 

@@ -42,7 +42,7 @@ export class ClusterSettings {
   readonly token: string | (() => string);
   readonly connectTimeoutMs: number;
 
-  constructor(options: ClusterOptions) {
+  constructor(options: ClusterOptions, authorityPem?: Uint8Array) {
     const { TIDELOCK_CLUSTER, TIDELOCK_CA, TIDELOCK_TOKEN } = process.env;
     const given = options.addresses ?? (TIDELOCK_CLUSTER || "127.0.0.1:7400");
     const listed = typeof given === "string" ? given.split(",") : given;
@@ -53,7 +53,7 @@ export class ClusterSettings {
       if (!(port <= 65_535)) throw new RangeError(`'${address}' is not HOST:PORT`);
     }
     const authority = options.authority ?? TIDELOCK_CA;
-    this.authorityPem = authority ? readAuthority(authority) : undefined;
+    this.authorityPem = authority ? readAuthority(authority) : authorityPem && Buffer.from(authorityPem);
     const token = options.token ?? TIDELOCK_TOKEN ?? "";
     this.token = typeof token === "function" ? token : clean(token);
     const exposed = this.addresses.find((address) => !this.#isPrivate(address));

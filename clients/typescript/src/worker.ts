@@ -1,14 +1,13 @@
-import { once } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
-import { isBehindRejection } from "./answers.js";
-import { OutcomeErasedError, TidelockError } from "./errors.js";
+import { existsSync } from "node:fs";
+import { MessageChannel, type MessagePort, Worker as Thread } from "node:worker_threads";
+import { TidelockError } from "./errors.js";
+import { keep, type News, type Order } from "./keeper.js";
+import type { KeeperData, TokenAnswer } from "./keeper-thread.js";
 import { type Job, Lease } from "./lease.js";
-import type { Reader, Writer } from "./ports.js";
-import type { Payload } from "./values.js";
+import type { ClusterSettings } from "./options.js";
+import { Payload } from "./values.js";
 
 export const MAX_CONCURRENCY = 8_192;
-const CLOSE_MS = 5_000;
-const PAUSE_MS = 25;
 
 /** Does one job, and returns or resolves with its result. Whatever it throws fails this attempt. */
 export type Handler<Value = unknown> = (job: Job<Value>) => unknown;
@@ -18,75 +17,15 @@ export interface WorkerOptions {
   concurrency?: number | undefined;
 }
 
-/**
- * A session on one port, which is replaced under a new name when it ends.
- * @internal
- */
-export class Reopening<Port extends Reader | Writer> {
-  #next: Promise<void> | undefined;
-  #closed = false;
-
-  private constructor(
-    public port: Port,
-    private readonly open: () => Promise<Port>,
-  ) {}
-
-  static async open<Port extends Reader | Writer>(open: () => Promise<Port>): Promise<Reopening<Port>> {
-    return new Reopening(await open(), open);
-  }
-
-  /** Fails, and goes on failing, if trying again cannot help. */
-  async ready(): Promise<Port> {
-    while (!this.port.isOpen) {
-      this.#next ??= this.#replace();
-      await this.#next;
-    }
-    return this.port;
-  }
-
-  close(): Promise<void> {
-    this.#closed = true;
-    return this.port.close();
-  }
-
-  async #replace(): Promise<void> {
-    await sleep(PAUSE_MS);
-    if (this.#closed) throw new TidelockError("CLOSED", "the worker is closed");
-    try {
-      this.port = await this.open();
-      if (this.#closed) await this.port.close();
-    } catch (error) {
-      if (!(error instanceof TidelockError && ["UNREACHABLE", "TOO_MANY"].includes(error.code))) throw error;
-    }
-    this.#next = undefined;
-  }
-}
-
-/**
- * Runs a handler on the jobs of a `jobs` buffer, until it is closed. It keeps the process running.
- *
- * Each of `concurrency` loops takes a job, has it handled while it renews the lease, and reports. A worker keeps nothing
- * that matters: the buffer gives a job again if no report comes, and ignores a second. So a take is acknowledged at once,
- * and a session that ends is replaced.
- */
+/** Runs a handler on the jobs of a `jobs` buffer, until it is closed. It keeps the process running. */
 export class Worker {
-  readonly #work: Reopening<Reader>;
-  readonly #results: Reopening<Writer>;
-  readonly #handler: Handler;
   readonly #ended: Promise<void>;
-  readonly #closing = new AbortController();
-  #failure: unknown;
-  #running = 0;
-  #busyAt = 0;
-  /** @internal */
-  onEnd: () => void = () => {};
+  readonly #close: () => void;
 
   /** @internal */
-  constructor(work: Reopening<Reader>, results: Reopening<Writer>, handler: Handler, concurrency: number) {
-    this.#work = work;
-    this.#results = results;
-    this.#handler = handler;
-    this.#ended = this.#run(concurrency);
+  constructor(ended: Promise<void>, close: () => void) {
+    this.#ended = ended;
+    this.#close = close;
   }
 
   /**
@@ -99,108 +38,143 @@ export class Worker {
 
   /** Stops taking, waits for the handlers that run, and then up to five seconds for their reports to be saved. */
   async close(): Promise<void> {
-    this.#closing.abort();
+    this.#close();
     await Promise.allSettled([this.#ended]);
   }
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
   }
+}
 
-  async #run(concurrency: number): Promise<void> {
-    const closing = once(this.#closing.signal, "abort");
-    const finished = Promise.all(Array.from({ length: concurrency }, () => this.#serve()));
-    await closing;
-    this.#work.port.cancel();
-    this.#busyAt = performance.now();
-    while (this.#running > 0 || performance.now() < this.#busyAt + CLOSE_MS) {
-      if (await Promise.race([finished, sleep(10 * PAUSE_MS)])) break;
-    }
-    await Promise.all([this.#work.close(), this.#results.close()]);
-    this.onEnd();
-    if (this.#failure) throw this.#failure;
+interface Member {
+  readonly handler: Handler;
+  readonly opening: Promise<Worker>;
+  onStart: () => void;
+  onEnd: (failure?: TidelockError) => void;
+}
+
+/**
+ * A connection's workers. They run the handlers, and leave all else to a keeper, which lasts as long as any of them.
+ * @internal
+ */
+export class Workers {
+  readonly #members = new Map<number, Member>();
+  #keeper: MessagePort | undefined;
+  #started = 0;
+  #closed = false;
+
+  constructor(private readonly settings: ClusterSettings) {}
+
+  start(work: string, result: string, handler: Handler, concurrency: number): Promise<Worker> {
+    if (this.#closed) throw new TidelockError("CLOSED", "the connection is closed");
+    this.#keeper ??= startKeeper(this.settings, (error) => this.#lose(error)).on("message", (news) => this.#hear(news));
+    const worker = this.#started++;
+    const opening = settleable<Worker>();
+    const member: Member = {
+      handler,
+      opening: opening.promise,
+      onEnd: opening.reject,
+      onStart: () => {
+        const ending = settleable<void>();
+        member.onEnd = (failure) => (failure ? ending.reject(failure) : ending.resolve());
+        opening.resolve(new Worker(ending.promise, () => this.#order({ kind: "close", worker })));
+      },
+    };
+    this.#members.set(worker, member);
+    this.#order({ kind: "start", worker, work, result, concurrency });
+    return opening.promise;
   }
 
-  /** One report may be on its way during the next job. More would pile up while their leases run out. */
-  async #serve(): Promise<void> {
-    let report: Promise<void> | undefined;
+  async close(): Promise<void> {
+    this.#closed = true;
+    await Promise.allSettled([...this.#members.values()].map(async ({ opening }) => (await opening).close()));
+  }
+
+  get isEmpty(): boolean {
+    return this.#members.size === 0;
+  }
+
+  #order(order: Order): void {
+    this.#keeper?.postMessage(order);
+  }
+
+  async #hear(news: News): Promise<void> {
+    if (news.kind === "warning") return process.emitWarning(news.message, news.name);
+    const member = this.#members.get(news.worker);
+    if (news.kind === "started") {
+      member?.onStart();
+    } else if (news.kind === "ended") {
+      this.#end(news.worker, news.failure && new TidelockError(news.failure.code, news.failure.message));
+    } else if (member) {
+      const keeper = this.#keeper;
+      const lease = news.item === undefined ? undefined : Lease.of(Payload.json(news.item));
+      const text = lease ? (await attempt(member.handler, lease)).text() : "";
+      keeper?.postMessage({ kind: "answer", question: news.question, text } satisfies Order);
+    }
+  }
+
+  #end(worker: number, failure: TidelockError | undefined): void {
+    this.#members.get(worker)?.onEnd(failure);
+    this.#members.delete(worker);
+    if (this.isEmpty) {
+      this.#keeper?.close();
+      this.#keeper = undefined;
+    }
+  }
+
+  #lose(cause: unknown): void {
+    const failure = new TidelockError("INTERNAL", `the thread that renews the leases has failed: ${cause}`);
+    for (const worker of [...this.#members.keys()]) this.#end(worker, failure);
+  }
+}
+
+async function attempt(handler: Handler, lease: Lease): Promise<Payload> {
+  try {
+    return lease.success(await handler(lease.job));
+  } catch (error) {
+    return lease.failure(error);
+  }
+}
+
+/** A bundler may have left the thread's file out. The keeper then shares the program's loop. */
+function startKeeper(settings: ClusterSettings, onError: (error: unknown) => void): MessagePort {
+  const { port1: keeper, port2: program } = new MessageChannel();
+  const file = import.meta.url && new URL("./keeper-thread.js", import.meta.url);
+  if (!file || !existsSync(file)) {
+    keep(program, settings);
+    return keeper;
+  }
+  const { addresses, authorityPem, token, connectTimeoutMs } = settings;
+  const tokens = typeof token === "function" ? serveTokens(token) : undefined;
+  const options = { addresses, authority: "", token: tokens ? "" : token, connectTimeoutMs };
+  const workerData: KeeperData = { program, options, authorityPem, tokens };
+  const transferList = tokens ? [program, tokens.port] : [program];
+  new Thread(file, { workerData, transferList, execArgv: ["--no-warnings"] }).on("error", onError).unref();
+  return keeper;
+}
+
+function serveTokens(supplier: () => string): KeeperData["tokens"] {
+  const { port1: own, port2: port } = new MessageChannel();
+  const answered = new Int32Array(new SharedArrayBuffer(Int32Array.BYTES_PER_ELEMENT));
+  own.on("message", () => {
     try {
-      for (let lease = await this.#take(); lease; lease = await this.#take()) {
-        const earlier = report;
-        report = this.#report(lease, await this.#handle(lease)).catch((error) => this.#fail(error));
-        await earlier;
-      }
+      own.postMessage({ token: supplier() } satisfies TokenAnswer);
     } catch (error) {
-      this.#fail(error);
+      own.postMessage({ error: String(error) } satisfies TokenAnswer);
     }
-    await report;
-  }
+    Atomics.store(answered, 0, 1);
+    Atomics.notify(answered, 0);
+  });
+  own.unref();
+  return { port, answered };
+}
 
-  #fail(error: unknown): void {
-    if (!this.#closing.signal.aborted) this.#failure = error;
-    this.#closing.abort();
-  }
-
-  /** Undefined once the worker is closing. */
-  async #take(): Promise<Lease | undefined> {
-    while (!this.#closing.signal.aborted) {
-      const reader = this.#work.port;
-      if (!reader.isOpen) {
-        await this.#work.ready();
-        continue;
-      }
-      const taken = await reader.take().catch(() => sleep(PAUSE_MS, undefined));
-      if (taken?.outcome !== "completed") continue;
-      const lease = Lease.of(taken.item);
-      if (!lease) {
-        const advice = `To get back what was taken, run: tidelock collect ${reader.port} --client ${reader.client}`;
-        throw new TidelockError("BAD_REQUEST", `${reader.port} is not the work of a jobs buffer. ${advice}`);
-      }
-      reader.acknowledge(taken.seq);
-      return lease;
-    }
-    return undefined;
-  }
-
-  async #handle(lease: Lease): Promise<Payload> {
-    let renewing = false;
-    const timer = setInterval(async () => {
-      if (renewing) return;
-      renewing = true;
-      await this.#put(lease.renewal()).catch((error) => this.#fail(error));
-      renewing = false;
-    }, lease.renewalMs);
-    this.#running++;
-    try {
-      return lease.success(await this.#handler(lease.job));
-    } catch (error) {
-      return lease.failure(error);
-    } finally {
-      clearInterval(timer);
-      this.#running--;
-      this.#busyAt = performance.now();
-    }
-  }
-
-  async #report(lease: Lease, report: Payload): Promise<void> {
-    const refusal = await this.#put(report);
-    if (refusal !== undefined) await this.#put(lease.error(`the report was refused: ${refusal}`));
-  }
-
-  /** Resolves with why the cluster did not take it. */
-  async #put(report: Payload): Promise<string | undefined> {
-    for (; ; await sleep(PAUSE_MS)) {
-      const writer = await this.#results.ready();
-      try {
-        const told = await writer.put(report);
-        return told.outcome === "completed" ? undefined : told.reason;
-      } catch (error) {
-        if (!(error instanceof TidelockError)) throw error;
-        if (isBehindRejection(error)) continue;
-        if (error.code === "BAD_REQUEST" || error.code === "TOO_LARGE") return error.message;
-        // Under the next name, it could be put a second time.
-        if (error instanceof OutcomeErasedError) return undefined;
-      }
-    }
-  }
+function settleable<T>(): { promise: Promise<T>; resolve: (value: T) => void; reject: (error: unknown) => void } {
+  let resolve: (value: T) => void = () => {};
+  let reject: (error: unknown) => void = () => {};
+  const promise = new Promise<T>((onValue, onError) => {
+    [resolve, reject] = [onValue, onError];
+  });
+  return { promise, resolve, reject };
 }

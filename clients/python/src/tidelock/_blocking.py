@@ -16,7 +16,7 @@ from tidelock._session import Session
 from tidelock._threads import NETWORK, Pending
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 from tidelock._window import NEVER, Call, Promise
-from tidelock._worker import WorkerTasks, check_arguments, close_all
+from tidelock._workers import RunningWorker, Workers, check_arguments
 
 _Self = TypeVar("_Self", bound="_Blocking")
 _Opened = TypeVar("_Opened", bound="_Blocking")
@@ -177,16 +177,16 @@ class Reader(PortReader, _Blocking):
 class Worker:
     """Runs a handler on the jobs of a `jobs` buffer, until it is closed."""
 
-    def __init__(self, tasks: WorkerTasks) -> None:
-        self._tasks = tasks
+    def __init__(self, running: RunningWorker) -> None:
+        self._running = running
 
     def wait(self) -> None:
         """Returns once the worker is closed. It outlasts any outage, but raises if its connector is undeployed, say."""
-        ERRANDS.run(self._tasks.wait())
+        ERRANDS.run(self._running.wait())
 
     def close(self) -> None:
         """Stops taking, waits for the handlers that run, and then up to five seconds for their reports to be saved."""
-        ERRANDS.close(self._tasks.close())
+        ERRANDS.close(self._running.close())
 
     def __enter__(self) -> "Worker":
         return self
@@ -200,7 +200,7 @@ class Tidelock:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self._workers: set[WorkerTasks] = set()
+        self._workers = Workers(connection.options)
 
     def writer(
         self,
@@ -240,14 +240,14 @@ class Tidelock:
         if inspect.iscoroutinefunction(handler):
             raise TypeError("the handler is a coroutine function: use tidelock.aio")
         threads = HandlerThreads(handler)
-        tasks = WorkerTasks(self._connection, work, result, threads.attempt, threads.stop)
+        running = RunningWorker(threads.attempt, threads.stop)
 
         def undo() -> None:
-            NETWORK.start(tasks.close())
+            NETWORK.start(running.close())
 
         try:
-            ERRANDS.run(tasks.start(concurrency, self._workers))
-            return Worker(tasks)
+            ERRANDS.run(self._workers.start(running, work, result, concurrency))
+            return Worker(running)
         except BaseException:
             ERRANDS.due.append(undo)
             ERRANDS.wake()
@@ -264,7 +264,7 @@ class Tidelock:
         self.close()
 
     async def _close(self) -> None:
-        await close_all(self._workers)
+        await self._workers.close()
         await self._connection.close()
 
     def _open(self, kind: type[_Opened], port: str, options: SessionOptions) -> _Opened:

@@ -9,8 +9,8 @@ from typing import Any
 
 from tidelock._values import Payload, to_payload
 
-# A ticket ends with its lease, in milliseconds.
-_TICKET = re.compile(r"[0-9]+-[0-9a-f]+-([0-9]{1,18})")
+# A ticket ends with its lease, in milliseconds. The top bit of its middle part says that the last lease ran out.
+_TICKET = re.compile(r"([0-9]+-([0-9a-f])[0-9a-f]*-)([0-9]{1,18})")
 # Two renewals in a row may be late.
 _RENEWALS_PER_LEASE = 3
 _MAX_ERROR_CHARACTERS = 4096
@@ -54,13 +54,21 @@ class Lease:
         match fields:
             case {"ticket": str(ticket), "job": value} if parts := _TICKET.fullmatch(ticket):
                 self.job = Job(ticket, fields.get("attempt", 0), item)
-                self.renewal_seconds = int(parts[1]) / 1000 / _RENEWALS_PER_LEASE
+                self.renewal_seconds = int(parts[3]) / 1000 / _RENEWALS_PER_LEASE
+                # Whether it may have killed its last worker.
+                self.lapsed = int(parts[2], 16) >= 8
+                # With a lease of 0 in it, a ticket renews a retry without making it count.
+                self._renewing_ticket = ticket if self.job.attempt == 1 else f"{parts[1]}0"
                 if value is not ...:
                     self.job.value = value
             case _:
                 raise ValueError("the item is no job")
 
     def renewal(self) -> Payload:
+        return to_payload({"ticket": self._renewing_ticket, "extend": True})
+
+    def confirmation(self) -> Payload:
+        """From then on the attempt counts, even if nothing more is heard of it."""
         return to_payload({"ticket": self.job.ticket, "extend": True})
 
     def success(self, value: object) -> Payload:

@@ -27,6 +27,7 @@ class Connection:
     """Its coroutines all run on the network's loop."""
 
     def __init__(self, options: ClusterOptions) -> None:
+        self.options = options
         self._servers = Servers(options)
         self._sessions: set[Session] = set()
         self._closed = False

@@ -1,15 +1,17 @@
-"""Runs a handler on the jobs of a `jobs` buffer. It lives on the caller's event loop, or else on the network's.
+"""Takes the jobs of a `jobs` buffer for handlers that run elsewhere. It lives on a keeper's network loop.
 
 Each of `concurrency` tasks takes a job, has it handled while it renews the lease, and reports. A worker keeps nothing
 that matters: the buffer gives a job again if no report comes, and ignores a second. So a take is acknowledged at once,
 and a session that ends is replaced.
+
+A job whose lease ran out may have killed its worker, so it runs by itself, and only then is its attempt confirmed.
+Meanwhile the worker takes nothing, and holds the other jobs that it has got.
 """
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import cast
+from typing import Protocol, cast
 
 from tidelock._answers import is_behind_rejection
 from tidelock._errors import Code, OutcomeErasedError, TidelockError
@@ -17,26 +19,21 @@ from tidelock._lease import Lease
 from tidelock._options import SessionOptions
 from tidelock._ports import Connection, new_call
 from tidelock._session import Session
-from tidelock._threads import NETWORK
 from tidelock._ticker import TICK_SECONDS
 from tidelock._values import Completed, Outcome, Payload
 
-MAX_CONCURRENCY = 8_192
 _CLOSE_SECONDS = 5
 
-# Runs the handler, and gives the report of what it returned or raised.
-Attempt = Callable[[Lease], Awaitable[Payload]]
 
+class Handlers(Protocol):
+    async def attempt(self, lease: Lease) -> Payload:
+        """Runs a handler, and gives the report of what it returned or raised."""
 
-async def close_all(workers: set["WorkerTasks"]) -> None:
-    await asyncio.gather(*(worker.close() for worker in workers))
+    async def hear(self) -> None:
+        """Returns once they have shown that they could begin one."""
 
-
-def check_arguments(handler: object, concurrency: int) -> None:
-    if not callable(handler):
-        raise TypeError("the handler must be a function")
-    if not (isinstance(concurrency, int) and 1 <= concurrency <= MAX_CONCURRENCY):
-        raise ValueError(f"the concurrency must be from 1 to {MAX_CONCURRENCY}, not {concurrency}")
+    def are_stopped(self) -> bool:
+        """Whether their process is, as by SIGSTOP. Its jobs should then go to other workers."""
 
 
 class _Reopening:
@@ -50,8 +47,8 @@ class _Reopening:
         self._failure: TidelockError | None = None
 
     async def open(self) -> None:
-        opening = self._connection.open(self._port, SessionOptions.for_worker(), self._puts, asyncio.get_running_loop())
-        self.session = await NETWORK.call(opening)
+        options = SessionOptions.for_worker()
+        self.session = await self._connection.open(self._port, options, self._puts, asyncio.get_running_loop())
 
     async def ready(self) -> Session:
         """Raises if trying again cannot help."""
@@ -68,45 +65,31 @@ class _Reopening:
 
 
 class WorkerTasks:
-    def __init__(
-        self, connection: Connection, work: str, result: str, attempt: Attempt, on_end: Callable[[], None] | None = None
-    ) -> None:
-        self._on_end = on_end
+    def __init__(self, connection: Connection, work: str, result: str, handlers: Handlers) -> None:
         self._work = _Reopening(connection, work, puts=False)
         self._results = _Reopening(connection, result, puts=True)
-        self._attempt = attempt
+        self._handlers = handlers
         self._closing = asyncio.Event()
-        self._ended: asyncio.Task[None] | None = None
         self._failure: Exception | None = None
-        self._running = 0
+        self._running = self._lapsed = 0
+        self._none_running = asyncio.Event()
+        self._none_lapsed = asyncio.Event()
+        self._sole_turn = asyncio.Lock()
         self._busy_at = 0.0
 
-    async def start(self, concurrency: int, running: set["WorkerTasks"]) -> None:
-        """It is among the `running` until it has ended."""
+    async def open(self) -> None:
         await self._results.open()
         try:
             await self._work.open()
         except BaseException:
             self._results.session.start_closing()
             raise
-        running.add(self)
-        self._ended = asyncio.create_task(self._run(concurrency))
-        self._ended.add_done_callback(lambda _: running.discard(self))
 
-    async def wait(self) -> None:
-        await self._join()
-        if self._failure is not None:
-            raise self._failure
-
-    async def close(self) -> None:
+    def close(self) -> None:
         self._closing.set()
-        await self._join()
 
-    async def _join(self) -> None:
-        if self._ended is not None:
-            await asyncio.wait([self._ended])
-
-    async def _run(self, concurrency: int) -> None:
+    async def run(self, concurrency: int) -> None:
+        """Returns once it has been closed, and raises if it stopped by itself."""
         tasks = {asyncio.create_task(self._serve()) for _ in range(concurrency)}
         try:
             await self._closing.wait()
@@ -118,16 +101,17 @@ class WorkerTasks:
             self._closing.set()
             for task in tasks:
                 task.cancel()
-            if self._on_end is not None:
-                self._on_end()
-            await asyncio.gather(*(NETWORK.finish(port.session.close()) for port in (self._work, self._results)))
+            await asyncio.gather(self._work.session.close(), self._results.session.close())
+        if self._failure is not None:
+            raise self._failure
 
     async def _serve(self) -> None:
         """One report may be on its way during the next job. More would pile up while their leases run out."""
         reports: list[asyncio.Task[None]] = []
         try:
             while lease := await self._take():
-                reports.append(asyncio.create_task(self._report(lease, await self._handle(lease))))
+                if (report := await self._handle(lease)) is not None:
+                    reports.append(asyncio.create_task(self._report(lease, report)))
                 if len(reports) > 1:
                     await reports.pop(0)
             await asyncio.gather(*reports)
@@ -135,8 +119,8 @@ class WorkerTasks:
             self._fail(error)
             await asyncio.gather(*reports)
         finally:
-            for report in reports:
-                report.cancel()
+            for unfinished in reports:
+                unfinished.cancel()
 
     def _fail(self, error: Exception) -> None:
         if not self._closing.is_set():
@@ -146,6 +130,9 @@ class WorkerTasks:
     async def _take(self) -> Lease | None:
         """None once the worker is closing."""
         while not self._closing.is_set():
+            if self._lapsed:
+                await self._none_lapsed.wait()
+                continue
             session = self._work.session
             if not session.is_open():
                 await self._work.ready()
@@ -164,14 +151,46 @@ class WorkerTasks:
                 return _accept(session, taken)
         return None
 
-    async def _handle(self, lease: Lease) -> Payload:
+    async def _handle(self, lease: Lease) -> Payload | None:
         renewing = asyncio.create_task(self._renew(lease))
-        self._running += 1
         try:
+            if lease.lapsed:
+                return await self._attempt_alone(lease)
+            while self._lapsed:
+                await self._none_lapsed.wait()
             return await self._attempt(lease)
         finally:
             renewing.cancel()
+
+    async def _attempt_alone(self, lease: Lease) -> Payload | None:
+        """A worker that closes leaves the job to others, which costs it no try."""
+        self._lapsed += 1
+        if self._lapsed == 1:
+            self._none_lapsed.clear()
+            self._work.session.cancel()
+        try:
+            async with self._sole_turn:
+                while self._running:
+                    await self._none_running.wait()
+                await self._handlers.hear()
+                if self._closing.is_set():
+                    return None
+                await self._put(lease.confirmation())
+                return await self._attempt(lease)
+        finally:
+            self._lapsed -= 1
+            if not self._lapsed:
+                self._none_lapsed.set()
+
+    async def _attempt(self, lease: Lease) -> Payload:
+        self._running += 1
+        self._none_running.clear()
+        try:
+            return await self._handlers.attempt(lease)
+        finally:
             self._running -= 1
+            if not self._running:
+                self._none_running.set()
             self._busy_at = time.monotonic()
 
     async def _renew(self, lease: Lease) -> None:
@@ -180,7 +199,8 @@ class WorkerTasks:
             while True:
                 await asyncio.sleep(due - time.monotonic())
                 due = time.monotonic() + lease.renewal_seconds
-                await self._put(lease.renewal())
+                if not self._handlers.are_stopped():
+                    await self._put(lease.renewal())
 
     async def _report(self, lease: Lease, report: Payload) -> None:
         try:

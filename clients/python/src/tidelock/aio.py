@@ -16,7 +16,7 @@ from tidelock._session import Session
 from tidelock._threads import NETWORK
 from tidelock._values import Completed, Outcome, Payload, Refused, to_payload
 from tidelock._window import Call, Promise
-from tidelock._worker import WorkerTasks, check_arguments, close_all
+from tidelock._workers import RunningWorker, Workers, check_arguments
 
 __all__ = ["Reader", "Tidelock", "Worker", "Writer", "connect"]
 
@@ -141,16 +141,16 @@ class Reader(PortReader, _Awaiting):
 class Worker:
     """Runs a handler on the jobs of a `jobs` buffer, until it is closed."""
 
-    def __init__(self, tasks: WorkerTasks) -> None:
-        self._tasks = tasks
+    def __init__(self, running: RunningWorker) -> None:
+        self._running = running
 
     async def wait(self) -> None:
         """See `tidelock.Worker.wait`."""
-        await self._tasks.wait()
+        await self._running.wait()
 
     async def close(self) -> None:
         """See `tidelock.Worker.close`."""
-        await self._tasks.close()
+        await self._running.close()
 
     async def __aenter__(self) -> "Worker":
         return self
@@ -175,7 +175,7 @@ class Tidelock:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self._workers: set[WorkerTasks] = set()
+        self._workers = Workers(connection.options)
 
     async def writer(
         self,
@@ -204,16 +204,16 @@ class Tidelock:
         return Reader(await self._open(port, options, puts=False), asyncio.Future)
 
     async def worker(self, work: str, result: str, handler: Callable[[Job], object], *, concurrency: int = 1) -> Worker:
-        """See `tidelock.Tidelock.worker`. Handlers run on this loop, and no lease is renewed while one blocks it."""
+        """See `tidelock.Tidelock.worker`. Handlers run on this loop. Leases are renewed even while one blocks it."""
         check_arguments(handler, concurrency)
-        tasks = WorkerTasks(self._connection, work, result, partial(_attempt, handler))
-        await tasks.start(concurrency, self._workers)
-        return Worker(tasks)
+        running = RunningWorker(partial(_attempt, handler))
+        await self._workers.start(running, work, result, concurrency)
+        return Worker(running)
 
     async def close(self) -> None:
         """Closes every worker, then every session that is still open, and then the sockets."""
         try:
-            await close_all(self._workers)
+            await self._workers.close()
         finally:
             await NETWORK.finish(self._connection.close())
 

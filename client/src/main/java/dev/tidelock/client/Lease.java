@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A job that a {@link Worker} holds. It reads the JSON that {@code work} gives, and writes what {@code result} takes. */
 final class Lease {
-    /** A ticket ends with its lease, in milliseconds. */
-    private static final Pattern TICKET = Pattern.compile("\\d+-[0-9a-f]+-(\\d{1,18})");
+    /** A ticket ends with its lease, in milliseconds. The top bit of its middle part says that the last lease ran out. */
+    private static final Pattern TICKET = Pattern.compile("(\\d+-([0-9a-f])[0-9a-f]*-)(\\d{1,18})");
 
     /** Two renewals in a row may be late. */
     private static final int RENEWALS_PER_LEASE = 3;
@@ -34,15 +34,24 @@ final class Lease {
             parsers(StreamReadConstraints.builder().maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH - 1));
 
     final Job job;
+
+    /** Whether it may have killed its last worker. */
+    final boolean lapsed;
+
+    /** With a lease of 0 in it, a ticket renews a retry without making it count. */
+    private final String renewingTicket;
+
     private final long renewalNanos;
     private long renewedNanos = System.nanoTime();
 
     /** Whether a renewal is unanswered. */
     boolean renewing;
 
-    private Lease(Job job, long leaseMillis) {
+    private Lease(Job job, Matcher ticket) {
         this.job = job;
-        renewalNanos = TimeUnit.MILLISECONDS.toNanos(leaseMillis) / RENEWALS_PER_LEASE;
+        lapsed = Integer.parseInt(ticket.group(2), 16) >= 8;
+        renewingTicket = job.attempt() == 1 ? job.ticket() : ticket.group(1) + "0";
+        renewalNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(ticket.group(3))) / RENEWALS_PER_LEASE;
     }
 
     /** Null if the item is no job. */
@@ -70,7 +79,7 @@ final class Lease {
         Matcher parts = TICKET.matcher(ticket);
         return value == null || !parts.matches()
                 ? null
-                : new Lease(new Job(ticket, attempt, value), Long.parseLong(parts.group(1)));
+                : new Lease(new Job(ticket, attempt, value), parts);
     }
 
     boolean isRenewalDue(long nowNanos) {
@@ -80,7 +89,16 @@ final class Lease {
     Payload renewal(long nowNanos) {
         renewing = true;
         renewedNanos = nowNanos;
-        return report("extend", ByteString.copyFromUtf8("true"));
+        return extension(renewingTicket);
+    }
+
+    /** From then on the attempt counts, even if nothing more is heard of it. */
+    Payload confirmation() {
+        return extension(job.ticket());
+    }
+
+    private static Payload extension(String ticket) {
+        return Payload.json("{\"ticket\":\"" + ticket + "\",\"extend\":true}");
     }
 
     /** @throws IOException if the cluster would not take the value */

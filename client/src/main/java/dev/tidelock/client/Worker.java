@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a handler on the jobs of a {@code jobs} buffer, until it is closed. {@link Tidelock#worker} starts one.
  *
- * <p>It has one take outstanding for each idle handler, so no job waits here. It renews the leases of running jobs, and reports what
+ * <p>It has one take outstanding for each idle handler. It renews the leases of running jobs, and reports what
  * each handler returns or throws. It keeps nothing that matters: the buffer gives a job again if no report comes, and ignores a second.
  * So a take is acknowledged at once, and a session that ends is replaced. All but the handlers runs on the connection's loop.
+ *
+ * <p>A job whose lease ran out may have killed its worker, so it runs by itself, and only then is its attempt confirmed. Meanwhile
+ * the worker takes nothing, and holds the other jobs that it has got.
  */
 public final class Worker implements AutoCloseable {
     public static final int MAX_CONCURRENCY = 8_192;
@@ -33,6 +36,7 @@ public final class Worker implements AutoCloseable {
     private enum Kind {
         RESULT,
         RENEWAL,
+        CONFIRMATION,
         /** Says why another report was not taken. */
         EXPLANATION
     }
@@ -50,7 +54,16 @@ public final class Worker implements AutoCloseable {
     private final Queue<Report> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean advanceIsDue = new AtomicBoolean();
 
-    private final Set<Lease> running = new HashSet<>();
+    /** All that are held, being confirmed or running. */
+    private final Set<Lease> leases = new HashSet<>();
+
+    private final Queue<Lease> held = new ArrayDeque<>();
+    private final Queue<Lease> heldLapsed = new ArrayDeque<>();
+
+    /** The lapsed job that has the worker to itself. */
+    private @Nullable Lease sole;
+
+    private int running;
     private final Queue<Report> unsent = new ArrayDeque<>();
     private int unanswered;
     private int takes;
@@ -118,12 +131,12 @@ public final class Worker implements AutoCloseable {
             fail(e);
         }
         long nowNanos = System.nanoTime();
-        for (Lease lease : running) {
+        for (Lease lease : leases) {
             if (lease.isRenewalDue(nowNanos)) {
                 unsent.add(new Report(lease, Kind.RENEWAL, lease.renewal(nowNanos)));
             }
         }
-        ticksSinceLastHandler = closing && running.isEmpty() ? ticksSinceLastHandler + 1 : 0;
+        ticksSinceLastHandler = closing && running == 0 ? ticksSinceLastHandler + 1 : 0;
         advance();
     }
 
@@ -139,18 +152,45 @@ public final class Worker implements AutoCloseable {
             return;
         }
         for (Report report; (report = finished.poll()) != null; ) {
-            running.remove(report.lease);
+            leases.remove(report.lease);
+            running--;
+            sole = null;
             unsent.add(report);
         }
+        startHeld();
         try {
             report();
             take();
         } catch (TidelockException connectionClosed) {
             fail(connectionClosed);
         }
-        if (closing && (takes + running.size() + unreported() == 0 || ticksSinceLastHandler > CLOSE_TICKS)) {
+        if (closing && (takes + leases.size() + unreported() == 0 || ticksSinceLastHandler > CLOSE_TICKS)) {
             stop();
         }
+    }
+
+    /** A worker that closes leaves lapsed jobs to others, which costs them no try. */
+    private void startHeld() {
+        if (closing) {
+            heldLapsed.forEach(leases::remove);
+            heldLapsed.clear();
+        }
+        while (sole == null && !held.isEmpty()) {
+            start(held.remove());
+        }
+        if (sole == null && running == 0 && !heldLapsed.isEmpty()) {
+            sole = heldLapsed.remove();
+            unsent.add(new Report(sole, Kind.CONFIRMATION, sole.confirmation()));
+        }
+    }
+
+    private void start(Lease lease) {
+        running++;
+        Futures.POOL.execute(() -> run(lease));
+    }
+
+    private boolean hasLapsedJobs() {
+        return sole != null || !heldLapsed.isEmpty();
     }
 
     private void report() {
@@ -163,9 +203,9 @@ public final class Worker implements AutoCloseable {
 
     /** Reports that pile up stop the taking, since their leases are running out. */
     private void take() {
-        int busy = running.size() + Math.max(0, unreported() - concurrency);
+        int busy = leases.size() + Math.max(0, unreported() - concurrency);
         int wanted = Math.min(concurrency - busy - takes, work.session().room());
-        if (wanted > 0 && !closing) {
+        if (wanted > 0 && !closing && !hasLapsedJobs()) {
             work.session().take(wanted, null, taker);
             takes += wanted;
         }
@@ -210,8 +250,18 @@ public final class Worker implements AutoCloseable {
                 return;
             }
             reader.acknowledge(taken.seq());
-            running.add(lease);
-            Futures.POOL.execute(() -> run(lease));
+            leases.add(lease);
+            if (lease.lapsed) {
+                if (!hasLapsedJobs()) {
+                    loop.executor().execute(reader::cancel);
+                }
+                heldLapsed.add(lease);
+                advanceSoon();
+            } else if (sole == null) {
+                start(lease);
+            } else {
+                held.add(lease);
+            }
         }
 
         @Override
@@ -254,6 +304,10 @@ public final class Worker implements AutoCloseable {
             unanswered--;
             if (kind == Kind.RENEWAL) {
                 lease.renewing = false;
+            } else if (kind == Kind.CONFIRMATION) {
+                if (!stopped) {
+                    start(lease);
+                }
             } else if (refusal != null && kind != Kind.EXPLANATION) {
                 unsent.add(new Report(lease, Kind.EXPLANATION, lease.failure("the report was refused: " + refusal, 0)));
             }

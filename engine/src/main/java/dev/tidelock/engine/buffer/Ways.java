@@ -62,6 +62,8 @@ public final class Ways {
     /** The node that each reading end of a buffer gives to. */
     private final Map<String, Place> behindEnds = new HashMap<>();
 
+    private final Set<Place> failing = new HashSet<>();
+
     public Ways(Part part) {
         for (Buffer buffer : part.buffers()) {
             if (buffer.writerShard() != buffer.readerShard()) {
@@ -89,12 +91,12 @@ public final class Ways {
         return exits.contains(place);
     }
 
-    /** Adds the places that an item can get to from there, and returns those that are new. */
+    /** Adds the places that an item can get to from there, other than as a dead letter, and returns those that are new. */
     public List<Place> follow(Place from, Set<Place> reached) {
         List<Place> found = new ArrayList<>();
         Deque<Place> open = new ArrayDeque<>(List.of(from));
         for (Place place = open.poll(); place != null; place = open.poll()) {
-            if (reached.add(place)) {
+            if (!failing.contains(place) && reached.add(place)) {
                 found.add(place);
                 open.addAll(place.next);
             }
@@ -106,6 +108,7 @@ public final class Ways {
         List<Place> nodes =
                 Stream.generate(Place::new).limit(fragment.nodes().size()).toList();
         Place failures = new Place();
+        failing.add(failures);
         for (End end : fragment.ends()) {
             String name = Buffer.nameAt(end.name());
             if (end.kind() == End.Kind.PUSH) {

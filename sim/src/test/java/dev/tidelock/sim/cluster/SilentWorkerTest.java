@@ -3,7 +3,6 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidelock.engine.Session;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
 import java.io.IOException;
@@ -179,7 +178,7 @@ class SilentWorkerTest {
         Lockstep cluster = DIRECT.deploy();
         confirming(cluster, "silent").takeAll(2);
         putJob(cluster, 1500);
-        cluster.change(FAR.definition(), FAR.shards()).carryOut();
+        cluster.change(FAR.definition(), FAR.shards()).finish();
         Service next = cluster.open("work");
         next.take();
         cluster.run(1500);

@@ -1,0 +1,127 @@
+"""A process that takes jobs, renews their leases and reports for one connection's workers.
+
+Only their handlers run in the user's program, where any of them can keep the interpreter's lock for longer than a
+lease. The keeper ends with that program.
+"""
+
+import asyncio
+import itertools
+import logging
+import os
+import signal
+import sys
+from concurrent.futures import Future
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from tidelock._channel import Channel
+from tidelock._lease import Lease
+from tidelock._options import ClusterOptions
+from tidelock._ports import Connection
+from tidelock._threads import NETWORK
+from tidelock._values import Payload
+from tidelock._worker import WorkerTasks
+
+
+class Keeper:
+    def __init__(self, channel: Channel, program_id: int) -> None:
+        self._channel = channel
+        self._program_status = Path(f"/proc/{program_id}/stat")
+        self._numbers = itertools.count()
+        self._unanswered: dict[int, Future[Any]] = {}
+        self._connection: Connection | None = None
+        self._workers: dict[int, tuple[WorkerTasks, asyncio.Task[None]]] = {}
+
+    def serve(self) -> None:
+        """Returns when the program has no more workers, or has died."""
+        self._channel.listen(self._hear)
+
+    async def close(self) -> None:
+        if self._connection is not None:
+            await self._connection.close()
+        self._channel.close()
+
+    def ask(self, question: str, *details: object) -> Future[Any]:
+        number = next(self._numbers)
+        answer = self._unanswered[number] = Future[Any]()
+        answer.set_running_or_notify_cancel()
+        self._channel.send(question, number, *details)
+        return answer
+
+    def program_is_stopped(self) -> bool:
+        """Only Linux tells. A terminal stops both processes anywhere."""
+        with suppress(OSError):
+            return self._program_status.read_bytes().rpartition(b") ")[2][:1] in (b"T", b"t")
+        return False
+
+    def _hear(self, order: str, number: int, *details: Any) -> None:
+        # The loop may be waiting for a token, so answers do not pass through it.
+        if order == "answer":
+            answer = self._unanswered.pop(number)
+            (answer.set_exception if isinstance(details[0], Exception) else answer.set_result)(details[0])
+        else:
+            NETWORK.start(self._obey(order, number, *details))
+
+    async def _obey(self, order: str, number: int, *details: Any) -> None:
+        if order == "start":
+            self._start(number, *details)
+        elif number in self._workers:
+            worker, task = self._workers[number]
+            worker.close() if order == "close" else task.cancel()
+
+    def _start(self, number: int, options: ClusterOptions, work: str, result: str, concurrency: int) -> None:
+        if self._connection is None:
+            if not isinstance(options.token, str):
+                options.token = lambda: str(self.ask("token").result())
+            self._connection = Connection(options)
+        worker = WorkerTasks(self._connection, work, result, _FarHandlers(self, number))
+
+        async def run() -> None:
+            await worker.open()
+            self._channel.send("started", number)
+            await worker.run(concurrency)
+
+        def tell_end(task: asyncio.Task[None]) -> None:
+            del self._workers[number]
+            self._channel.send("ended", number, None if task.cancelled() else task.exception())
+
+        self._workers[number] = worker, asyncio.create_task(run())
+        self._workers[number][1].add_done_callback(tell_end)
+
+
+class _FarHandlers:
+    def __init__(self, keeper: Keeper, worker: int) -> None:
+        self._keeper, self._worker = keeper, worker
+
+    async def attempt(self, lease: Lease) -> Payload:
+        return Payload(await asyncio.wrap_future(self._keeper.ask("attempt", self._worker, lease.job.item.data)))
+
+    async def hear(self) -> None:
+        await asyncio.wrap_future(self._keeper.ask("ping", self._worker))
+
+    def are_stopped(self) -> bool:
+        return self._keeper.program_is_stopped()
+
+
+class _LogToProgram(logging.Handler):
+    def __init__(self, channel: Channel) -> None:
+        super().__init__()
+        self._channel = channel
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._channel.send("log", record.levelno, record.getMessage())
+
+
+def main() -> None:
+    # These reach a whole process group, and the program may take its time over its last jobs.
+    for polite in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(polite, signal.SIG_IGN)
+    channel = Channel(sys.stdin.buffer, os.fdopen(os.dup(1), "wb"))
+    os.dup2(2, 1)
+    log = logging.getLogger("tidelock")
+    log.addHandler(_LogToProgram(channel))
+    log.setLevel(logging.DEBUG)
+    Keeper(channel, os.getppid()).serve()
+    # If the program has died, no job may be taken or renewed for it while sessions close.
+    os._exit(0)
