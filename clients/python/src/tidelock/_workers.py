@@ -178,7 +178,12 @@ def _start_process() -> tuple[Channel, Callable[[], object]]:
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert process.stdin is not None and process.stdout is not None
     _pipes_to_keepers.add(orders := process.stdin)
-    return Channel(process.stdout, orders), lambda: (process.wait(), _pipes_to_keepers.discard(orders))
+
+    def await_exit() -> None:
+        process.wait()
+        _pipes_to_keepers.discard(orders)
+
+    return Channel(process.stdout, orders), await_exit
 
 
 def _start_thread() -> tuple[Channel, Callable[[], object]]:

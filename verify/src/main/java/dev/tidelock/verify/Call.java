@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param value what a put sent, or what a completed take got
  * @param answeredNs {@link #NEVER} if no answer came
  * @param step the id that a completed operation reported
+ * @param confirms whether a take said {@code confirm}
  */
 public record Call(
         Operation op,
@@ -21,6 +22,15 @@ public record Call(
         long sentNs,
         long answeredNs,
         Outcome outcome,
-        @Nullable String step) {
+        @Nullable String step,
+        boolean confirms) {
     public static final long NEVER = Long.MAX_VALUE;
+
+    public Call(Operation op, String port, String client, long seq, @Nullable Value value, long sentNs, long answeredNs, Outcome outcome, @Nullable String step) {
+        this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false);
+    }
+
+    public Call confirming() {
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, true);
+    }
 }

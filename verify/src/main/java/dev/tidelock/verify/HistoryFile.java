@@ -98,7 +98,8 @@ final class HistoryFile {
                 integer(line, "sentNs"),
                 answered ? integer(line, "answeredNs") : Call.NEVER,
                 outcome,
-                line.hasNonNull("step") ? line.get("step").asText() : null);
+                line.hasNonNull("step") ? line.get("step").asText() : null,
+ line.path("confirm").booleanValue());
     }
 
     private static Value value(ByteString json, boolean opaque) {

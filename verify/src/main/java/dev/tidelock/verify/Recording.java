@@ -68,6 +68,8 @@ final class Recording {
     void add(Op op, Call call, @Nullable Firing firing) {
         Value value = call.value();
         List<Item> item = value != null && (op.client.puts || firing != null) ? List.of(items.of(value)) : List.of();
+        op.everConfirms |= call.confirms();
+        op.alwaysConfirms &= call.confirms();
         op.sentNs = Math.min(op.sentNs, call.sentNs());
         if (call.outcome() == Outcome.UNKNOWN) {
             if (op.uncertain()

@@ -9,6 +9,7 @@ import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
+import dev.tidelock.verify.meaning.KeyedModel;
 import dev.tidelock.verify.reference.ConnectorBuilder;
 import dev.tidelock.verify.reference.Reference;
 import dev.tidelock.verify.reference.Request;
@@ -36,7 +37,7 @@ class KeyedHistoriesTest {
             .add(new Primitive.Jobs("value % 2", 1000, 2, 3), "a result", "work out failed")
             .ports("a result", "work out failed");
 
-    /** Operations are {@code PORT=VALUE}, one after the other, and {@code wait} lets a second pass. */
+    /** Operations are {@code PORT=VALUE}, one after the other, and {@code wait} lets a second pass. A take at {@code work!} confirms. */
     private static Findings check(Connector connector, String history) {
         HistoryChecker checker = new HistoryChecker(Map.of("c", connector)).fresh(true);
         Multiset<String> seqs = HashMultiset.create();
@@ -45,19 +46,21 @@ class KeyedHistoriesTest {
             nowNs += word.equals("wait") ? 1_000_000_000 : 1000;
             if (!word.equals("wait")) {
                 String[] parts = word.split("=", 2);
-                String value = parts[1].replaceAll("T(\\d)", "'ticket':'0-000000000000000$1'")
+                String value = parts[1].replaceAll("T(\\d)(-0)?", "'ticket':'0-000000000000000$1$2'")
                         .replace('\'', '"');
                 Operation operation = Set.of("a", "b", "result").contains(parts[0]) ? Operation.PUT : Operation.TAKE;
+                String port = parts[0].replace("!", "");
                 checker.add(new Call(
                         operation,
-                        "c/" + parts[0],
+                        "c/" + port,
                         "x",
-                        seqs.add(parts[0], 1) + 1L,
+                        seqs.add(port, 1) + 1L,
                         Value.json(value),
                         nowNs,
                         nowNs + 1,
                         Outcome.COMPLETED,
-                        "" + nowNs));
+                        "" + nowNs,
+ parts[0].endsWith("!")));
             }
         }
         return checker.check();
@@ -79,6 +82,11 @@ class KeyedHistoriesTest {
             jobs  | false | a=1 work={T1,'attempt':1,'job':1} work={T2,'attempt':2,'job':1}
             jobs  | false | a=1 work={T1,'attempt':1,'job':1} wait work={T2,'attempt':2,'job':1} result={T1,'value':0} out={'job':1,'value':0}
             jobs  | false | a=1 work={T1,'attempt':1,'job':1} result={T1,'error':0,'retryMs':5} work={T2,'attempt':2,'job':1}
+            jobs  | true  | a=1 work!={T1,'attempt':1,'job':1} wait work!={T2,'attempt':2,'job':1} wait work!={T3,'attempt':2,'job':1} result={T3,'value':0} out={'job':1,'value':0}
+            jobs  | true  | a=1 work!={T1,'attempt':1,'job':1} wait work!={T2,'attempt':2,'job':1} result={T2-0,'extend':true} wait work!={T3,'attempt':2,'job':1}
+            jobs  | true  | a=1 work!={T1,'attempt':1,'job':1} wait work!={T2,'attempt':2,'job':1} result={T2,'extend':true} wait failed={'job':1,'errors':['lease\\u0020expired','lease\\u0020expired']}
+            jobs  | false | a=1 work!={T1,'attempt':1,'job':1} wait work!={T2,'attempt':2,'job':1} wait failed={'job':1,'errors':['lease\\u0020expired','lease\\u0020expired']}
+            jobs  | false | a=1 work!={T1,'attempt':1,'job':1} wait work!={T2,'attempt':2,'job':1} result={T2,'extend':true} wait work!={T3,'attempt':2,'job':1}
             """)
     void aHistoryIsJudged(String kind, boolean allowed, String history) {
         Findings findings = check(kind.equals("delay") ? DELAY : kind.equals("join") ? JOIN : JOBS, history);
@@ -101,6 +109,22 @@ class KeyedHistoriesTest {
 
         assertThat(findings.undecided()).isEmpty();
         assertThat(findings.violations().isEmpty()).as("%s", findings).isEqualTo(allowed);
+    }
+
+    @Test
+    void theReferenceSparesARetryThatAConfirmingTakeHasGot() {
+        Reference reference = new Reference(JOBS);
+        List<Request> take = List.of(Request.take("work", "x"));
+        State state = reference
+                .steps(reference.initial(), List.of(Request.put("a", "x", Value.json("1"))))
+                .getFirst()
+                .next();
+        state = reference.timeouts(reference.steps(state, take).getFirst().next()).getFirst();
+        State retried = reference.steps(state, take).getFirst().next();
+        Set<Value> ticket = Set.of(KeyedModel.Tickets.MADE_UP.of(0, Value.json("1"), 2, 0));
+
+        assertThat(reference.steps(reference.timeouts(retried).getFirst(), take)).isEmpty();
+        assertThat(reference.steps(reference.timeouts(retried, ticket).getFirst(), take)).hasSize(1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.tidelock.automaton.cel.JobResult;
 import dev.tidelock.automaton.cel.Keys;
 import dev.tidelock.engine.store.TableRow;
+import dev.tidelock.engine.turn.Counter;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import java.util.ArrayDeque;
@@ -759,6 +760,7 @@ final class Jobs implements Kind {
         if (job.standing.counts(table.store.hasConfirmingTakes() && !trail.isDirect())) {
             return fail(job, EXPIRED, 0, maySpareRetries);
         }
+        table.part.context.count(Counter.UNCOUNTED_RETRIES);
         job.attempts--;
         requeue(job, 0, true);
         save(job, State.WAITING);

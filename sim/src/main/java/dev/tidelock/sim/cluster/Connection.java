@@ -98,6 +98,9 @@ final class Connection implements Caller {
             world.refusalOracle.arrived(this, client.port.name(), call, timeoutNanos);
             open.done(done);
             if (item == null) {
+                if (world.confirmingClients.contains(name)) {
+                    open.confirmRetries();
+                }
                 open.takeAll(seq, 1, timeoutNanos);
             } else {
                 open.putAll(seq, List.of(item), timeoutNanos);

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * One seeded run of the real engine on a random connector and placement: faults under load, then a lasting partition,
@@ -304,18 +305,21 @@ public final class Simulation {
                 31 * world.network.digest() + world.history.toString().hashCode(), decided, world.counters());
     }
 
+    /** Clients that confirm are left out, since they can be given an unanswered job for ever. */
     private void drainKeyedBuffers() {
+        world.confirmingThirds = 0;
+        Predicate<Client> confirms = client -> world.confirmingClients.contains(client.name());
         for (long settled = -1; drains && heldInKeyedBuffers() > 0; ) {
             checkState(world.settled != settled, "a keyed buffer keeps items from readers that wait");
             settled = world.settled;
             world.clients.stream()
-                    .filter(client -> client.port.operation() == Operation.TAKE && client.isAway())
+                    .filter(client -> client.port.operation() == Operation.TAKE && (client.isAway() || confirms.test(client)))
                     .map(client -> client.port)
                     .distinct()
                     .toList()
                     .forEach(port -> world.clients.add(new Client(world, port, random.split())));
             world.clients.stream()
-                    .filter(client -> client.port.operation() == Operation.TAKE)
+                    .filter(client -> client.port.operation() == Operation.TAKE && !confirms.test(client))
                     .forEach(client -> client.issue(40));
             world.clock.runFor(SETTLE_NANOS);
         }
@@ -334,7 +338,7 @@ public final class Simulation {
         HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()))
                 .fresh(true)
                 .arrivalBound(arrivalBound);
-        history.forEach(checker::add);
+        history.forEach(call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());
         return findings;

@@ -6,7 +6,10 @@ import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
 import java.util.ArrayList;
+import dev.tidelock.verify.meaning.Wiring;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -18,6 +21,12 @@ final class World {
     final Clock clock = new Clock();
     final Map<Integer, Shard> shards = new TreeMap<>();
     final List<Client> clients = new ArrayList<>();
+    /** Those whose takes say {@code confirm}. */
+    final Set<String> confirmingClients = new HashSet<>();
+
+    /** Of each three new clients, so many are. */
+    int confirmingThirds;
+
     final List<Call> history = new ArrayList<>();
     final ChunkFiles chunks = new ChunkFiles();
     final Auditor auditor = new Auditor(chunks);
@@ -52,6 +61,9 @@ final class World {
                 .anyMatch(channel -> channel.primitive() instanceof Primitive.Keyed);
         this.disk = new ChunkDisk(this, random.split(), !(keyed && pace.steady()));
         this.operator = new Operator(this, scenario, random.split());
+        if (new Wiring(scenario.connector()).has(Primitive.Jobs.class::isInstance)) {
+            confirmingThirds = random.nextInt(4);
+        }
         operator.deploy();
         while (operator.isBusy()) {
             clock.runFor(Clock.MILLISECOND);
@@ -81,7 +93,11 @@ final class World {
     }
 
     String newClientName() {
-        return "client-" + ++names;
+        String name = "client-" + ++names;
+        if (names % 3 < confirmingThirds) {
+            confirmingClients.add(name);
+        }
+        return name;
     }
 
     /** Notes that something has happened which a test wants to see happen. */

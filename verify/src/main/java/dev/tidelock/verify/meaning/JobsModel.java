@@ -63,9 +63,9 @@ final class JobsModel extends KeyedModel {
             return new Change(nextId(held), Entry.inside(keyOf(item), List.of(Optional.of(item)), nowNs, NEVER));
         }
         JsonNode result = Values.exactTree(item);
-        Value ticket = value(result.path("ticket"));
+        String ticket = withoutLease(value(result.path("ticket")));
         return held.entrySet().stream()
-                .filter(each -> ticket.equals(each.getValue().ticket()))
+                .filter(each -> each.getValue().ticket() instanceof Value given && withoutLease(given).equals(ticket))
                 .map(each -> new Change(each.getKey(), answered(held, each.getKey(), result, nowNs)))
                 .findFirst()
                 .orElse(Change.NONE);
@@ -96,7 +96,7 @@ final class JobsModel extends KeyedModel {
         if (output == WORK) {
             long dueNs = after(nowNs, jobs.leaseMillis());
             return List.of(new Change(
-                    offer.id(), new Entry(job.key(), job.items(), INSIDE, 0, nowNs, dueNs, ticket(offer.id(), job))));
+                    offer.id(), new Entry(job.key(), job.items(), INSIDE, 0, nowNs, dueNs, ticket(offer.id(), job), job.retry())));
         }
         List<Change> changes = new ArrayList<>(super.pop(held, output, offer, nowNs));
         int other = OUT + FAILED - output;
@@ -121,6 +121,21 @@ final class JobsModel extends KeyedModel {
     }
 
     @Override
+    Stream<Entry> waysToTimeOut(SortedMap<Long, Entry> held, long id) {
+        Entry job = requireNonNull(held.get(id));
+        Lapse lapse = job.ticket() instanceof Value ticket && job.items().size() > 1 && !job.retry().confirmed()
+                ? tickets.lapse(ticket, work(job), job.dueNs())
+                : Lapse.COUNTS;
+        Retry again = new Retry(job.retry().uncounted() + 1, false);
+        Entry free = new Entry(job.key(), job.items(), INSIDE, 0, job.dueNs(), NEVER, null, again);
+        return switch (lapse) {
+            case COUNTS -> Stream.of(timedOut(held, id));
+            case IS_FREE -> Stream.of(free);
+            case EITHER -> Stream.of(timedOut(held, id), free);
+        };
+    }
+
+    @Override
     Entry timedOut(SortedMap<Long, Entry> held, long id) {
         Entry job = requireNonNull(held.get(id));
         return job.ticket() == null
@@ -141,7 +156,9 @@ final class JobsModel extends KeyedModel {
     private Entry answered(SortedMap<Long, Entry> held, long id, JsonNode result, long nowNs) {
         Entry job = requireNonNull(held.get(id));
         if (result.has("extend")) {
-            return new Entry(job.key(), job.items(), INSIDE, 0, nowNs, after(nowNs, jobs.leaseMillis()), job.ticket());
+            boolean confirmed = job.retry().confirmed() || !result.path("ticket").asText().endsWith("-0");
+            Retry retry = new Retry(job.retry().uncounted(), confirmed);
+            return new Entry(job.key(), job.items(), INSIDE, 0, nowNs, after(nowNs, jobs.leaseMillis()), job.ticket(), retry);
         }
         return result.has("value")
                 ? finished(held, id, value(result.path("value")), OUT, nowNs)
@@ -178,7 +195,11 @@ final class JobsModel extends KeyedModel {
     }
 
     private Value ticket(long id, Entry job) {
-        return tickets.of(id, work(job), job.items().size());
+        return tickets.of(id, work(job), job.items().size(), job.retry().uncounted());
+    }
+
+    private static String withoutLease(Value ticket) {
+        return ticket.toString().replaceFirst("(-[0-9a-f]{16})-[0-9]+", "$1");
     }
 
     private static Value work(Entry job) {

@@ -9,10 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,12 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
             long turn,
             long sinceNs,
             long dueNs,
-            @Nullable Value ticket) {
+            @Nullable Value ticket,
+            Retry retry) {
+        Entry(Value key, List<Optional<Value>> items, int output, long turn, long sinceNs, long dueNs, @Nullable Value ticket) {
+            this(key, items, output, turn, sinceNs, dueNs, ticket, Retry.FRESH);
+        }
+
         public boolean isInside() {
             return output == INSIDE;
         }
@@ -65,6 +72,23 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
         }
     }
 
+    /**
+     * How a job's current attempt stands.
+     *
+     * @param uncounted how often it has been given out to no account
+     * @param confirmed whether {@code result} has had its ticket
+     */
+    public record Retry(int uncounted, boolean confirmed) {
+        static final Retry FRESH = new Retry(0, false);
+    }
+
+    /** What the end of a lease does to a retry that was not confirmed. */
+    public enum Lapse {
+        COUNTS,
+        IS_FREE,
+        EITHER
+    }
+
     /** Replaces, adds or removes one entry. */
     public record Change(long id, @Nullable Entry entry) {
         static final Change NONE = new Change(-1, null);
@@ -80,9 +104,29 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
 
     /** Names attempts. A server may choose any names, so a checker has to learn them. */
     public interface Tickets {
-        Tickets MADE_UP = (id, _, attempt) -> Value.json("\"%d-%016x\"".formatted(id, attempt));
+        Tickets MADE_UP = (id, _, attempt, uncounted) -> Value.json("\"%d-%08x%08x\"".formatted(id, uncounted, attempt));
 
-        Value of(long id, Value job, int attempt);
+        Value of(long id, Value job, int attempt, int uncounted);
+
+        /** It depends on the takes that got the ticket. The lease ends no sooner than {@code dueNs}. */
+        default Lapse lapse(Value ticket, Value job, long dueNs) {
+            return Lapse.COUNTS;
+        }
+
+        /** As {@link #MADE_UP}, where takes that confirm have got those tickets. */
+        static Tickets withConfirmingTakesOf(Set<Value> tickets) {
+            return new Tickets() {
+                @Override
+                public Value of(long id, Value job, int attempt, int uncounted) {
+                    return MADE_UP.of(id, job, attempt, uncounted);
+                }
+
+                @Override
+                public Lapse lapse(Value ticket, Value job, long dueNs) {
+                    return tickets.contains(ticket) ? Lapse.IS_FREE : Lapse.COUNTS;
+                }
+            };
+        }
     }
 
     /** The form of a ticket, with its quotation marks. */
@@ -142,12 +186,16 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
                 .filter(each -> each.getValue().dueNs() != NEVER)
                 .limit(timesOutInOrder() ? 1 : Long.MAX_VALUE)
                 .filter(each -> each.getValue().dueNs() <= untilNs)
-                .map(each -> new Change(each.getKey(), timedOut(held, each.getKey())))
+                .flatMap(each -> waysToTimeOut(held, each.getKey()).map(entry -> new Change(each.getKey(), entry)))
                 .toList();
     }
 
     boolean timesOutInOrder() {
         return true;
+    }
+
+    Stream<Entry> waysToTimeOut(SortedMap<Long, Entry> held, long id) {
+        return Stream.of(timedOut(held, id));
     }
 
     abstract Entry timedOut(SortedMap<Long, Entry> held, long id);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -49,10 +50,15 @@ public final class Reference {
 
     /** The states to which time alone may lead: an item is due, a group is late, or a lease or a postponement is over. */
     public List<State> timeouts(State state) {
+        return timeouts(state, Set.of());
+    }
+
+    /** The same, where takes that confirm have got those tickets. */
+    public List<State> timeouts(State state, Set<Value> confirmingTickets) {
         List<State> later = new ArrayList<>();
         state.keyed()
                 .forEach((channel, entries) -> KeyedModel.of(
-                                (Primitive.Keyed) wiring.primitive(channel), KeyedModel.Tickets.MADE_UP)
+                                (Primitive.Keyed) wiring.primitive(channel), KeyedModel.Tickets.withConfirmingTakesOf(confirmingTickets))
                         .timeouts(entries, Long.MAX_VALUE)
                         .forEach(change -> later.add(state.changed(channel, List.of(change)))));
         return later;

@@ -181,7 +181,9 @@ final class KeyedStore {
                                 entry.turn(),
                                 entry.sinceNs(),
                                 entry.dueNs(),
-                                ticket),
+                                entry.retry().uncounted(),
+ entry.retry().confirmed() ? 1 : 0,
+ ticket),
                         entry.items().stream()
                                 .mapToLong(item -> item.map(Value::fingerprint).orElse(0L)))
                 .reduce(update.buffer(), Values::mix);

@@ -18,6 +18,11 @@ public final class Op {
     /** When the request that got that answer was sent. */
     public long askedNs = Long.MAX_VALUE;
 
+    /** Whether any of its repeats said {@code confirm}, and whether all did. */
+    public boolean everConfirms;
+
+    public boolean alwaysConfirms = true;
+
     public boolean refused;
     /** The step that completed it. */
     public @Nullable Firing firing;

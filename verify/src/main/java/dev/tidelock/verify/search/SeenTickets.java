@@ -1,53 +1,119 @@
 package dev.tidelock.verify.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.KeyedModel;
+import dev.tidelock.verify.meaning.KeyedModel.Lapse;
 import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The tickets that a history's takes show, by the job and the attempt that came with them. Others are made up. */
 final class SeenTickets implements KeyedModel.Tickets {
-    private final Map<Long, Value> byAttempt = new HashMap<>();
+    /** In the order of their answers. An attempt has several if retries went uncounted. */
+    private final ListMultimap<Long, Value> byAttempt = ArrayListMultimap.create();
+
+    private final ListMultimap<Value, Op> takes = ArrayListMultimap.create();
+
+    /** By job: when a take that confirms first had it. */
+    private final Map<Long, Long> confirmingSinceNs = new HashMap<>();
+
     private final Set<String> all = new HashSet<>();
+    private final boolean anyConfirms;
+    private boolean areInOrder = true;
 
     SeenTickets(Wiring wiring, List<Client> clients) {
-        if (wiring.has(Primitive.Jobs.class::isInstance)) {
-            clients.stream()
-                    .filter(client -> !client.puts)
-                    .flatMap(client -> client.ops().stream())
-                    .filter(Op::completed)
-                    .forEach(take -> learn(take.item().value()));
-        }
+        List<Op> asked = clients.stream()
+                .filter(client -> !client.puts && wiring.has(Primitive.Jobs.class::isInstance))
+                .flatMap(client -> client.ops().stream())
+                .toList();
+        anyConfirms = asked.stream().anyMatch(take -> take.everConfirms);
+        asked.stream()
+                .filter(Op::completed)
+                .sorted(Comparator.<Op>comparingLong(take -> take.answeredNs).thenComparingLong(take -> take.seq))
+                .forEach(this::learn);
+        areInOrder &= !anyConfirms || (asked.stream().noneMatch(Op::uncertain) && showsAllWork(wiring));
     }
 
-    /** False if a connector hides which attempt a ticket is for, or equal jobs do. A search that fails then proves nothing. */
+    /**
+     * False if a connector hides which attempt a ticket is for, or equal jobs do, or if the tickets of one attempt may have another
+     * order. A search that fails then proves nothing.
+     */
     boolean areAllPlaced() {
-        return all.size() <= byAttempt.size();
+        return areInOrder && all.size() <= byAttempt.size();
     }
 
     @Override
-    public Value of(long id, Value job, int attempt) {
-        Value seen = byAttempt.get(Values.mix(Values.key(job), attempt));
-        return seen == null ? MADE_UP.of(Values.key(job) >>> Byte.SIZE, job, attempt) : seen;
+    public Value of(long id, Value job, int attempt, int uncounted) {
+        List<Value> seen = byAttempt.get(Values.mix(Values.key(job), attempt));
+        return uncounted < seen.size()
+                ? seen.get(uncounted)
+                : MADE_UP.of(Values.key(job) >>> Byte.SIZE, job, attempt, uncounted);
     }
 
-    private void learn(Value taken) {
+    /** A buffer on another shard than the port may fail to hear who got a retry. It then goes by whether takes that confirm have come. */
+    @Override
+    public Lapse lapse(Value ticket, Value job, long dueNs) {
+        if (!anyConfirms) {
+            return Lapse.COUNTS;
+        }
+        boolean confirms = takes.containsKey(ticket) && takes.get(ticket).stream().allMatch(take -> take.alwaysConfirms);
+        return confirms && confirmingSinceNs.getOrDefault(Values.key(job), Long.MAX_VALUE) <= dueNs
+                ? Lapse.IS_FREE
+                : Lapse.EITHER;
+    }
+
+    private void learn(Op take) {
+        Value taken = take.item().value();
         KeyedModel.TICKET.matcher(taken.toString()).results().forEach(ticket -> all.add(ticket.group()));
         for (JsonNode work : Values.exactTree(taken).findParents("ticket")) {
             if (work.has("job") && work.has("attempt")) {
-                byAttempt.put(
-                        Values.mix(
-                                Values.key(Values.of(work.path("job"))),
-                                work.path("attempt").asInt()),
-                        Value.json(work.path("ticket").toString()));
+                long job = Values.key(Values.of(work.path("job")));
+                int attempt = work.path("attempt").asInt();
+                Value ticket = Value.json(work.path("ticket").toString());
+                if (!takes.containsKey(ticket)) {
+                    place(ticket, take, byAttempt.get(Values.mix(job, attempt)), anyConfirms && attempt > 1);
+                }
+                takes.put(ticket, take);
+                if (take.alwaysConfirms) {
+                    confirmingSinceNs.putIfAbsent(job, take.answeredNs);
+                }
             }
         }
+    }
+
+    private void place(Value ticket, Op take, List<Value> ofAttempt, boolean mayRepeat) {
+        if (!mayRepeat) {
+            ofAttempt.clear();
+        } else if (!ofAttempt.isEmpty()) {
+            Op earlier = takes.get(ofAttempt.getLast()).getFirst();
+            areInOrder &= earlier.client.port == take.client.port
+                    && (earlier.client.equals(take.client) ? earlier.seq < take.seq : earlier.answeredNs < take.sentNs);
+        }
+        ofAttempt.add(ticket);
+    }
+
+    /** Whether each step that gives out a job serves a take. */
+    private static boolean showsAllWork(Wiring wiring) {
+        return IntStream.range(0, wiring.channelCount())
+                .filter(channel -> wiring.primitive(channel) instanceof Primitive.Jobs)
+                .allMatch(jobs -> wiring
+                        .downstream(
+                                wiring.node(wiring.outputs(jobs)[0]),
+                                channel -> wiring.primitive(channel) instanceof Primitive.Sync
+                                        || wiring.primitive(channel) instanceof Primitive.PriorityMerger)
+                        .stream()
+                        .flatMap(node -> Arrays.stream(wiring.readers(node)))
+                        .anyMatch(wire -> wiring.wire(wire).channel() == Wiring.NONE));
     }
 }
