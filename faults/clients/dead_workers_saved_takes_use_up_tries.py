@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A worker that has been silent for half a lease gets no more jobs, so it costs a job one try at most
-(docs/clients.md, Workers).
+"""A worker that never saw a job costs it one try at most (docs/clients.md, Workers).
 
 Jobs have a lease of 2 s and three tries. They go to the workers at `work` if one is idle, and otherwise to those at
 `spare`, so takes at `work` are saved. The machine of the leader and of an idle worker dies. A job that is put 2 s later
