@@ -77,9 +77,7 @@ final class Lease {
             return null;
         }
         Matcher parts = TICKET.matcher(ticket);
-        return value == null || !parts.matches()
-                ? null
-                : new Lease(new Job(ticket, attempt, value), parts);
+        return value == null || !parts.matches() ? null : new Lease(new Job(ticket, attempt, value), parts);
     }
 
     boolean isRenewalDue(long nowNanos) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param value what a put sent, or what a completed take got
  * @param answeredNs {@link #NEVER} if no answer came
  * @param step the id that a completed operation reported
- * @param confirms whether a take said {@code confirm}
+ * @param confirms whether it is a take that confirms its retries
  */
 public record Call(
         Operation op,
@@ -26,7 +26,16 @@ public record Call(
         boolean confirms) {
     public static final long NEVER = Long.MAX_VALUE;
 
-    public Call(Operation op, String port, String client, long seq, @Nullable Value value, long sentNs, long answeredNs, Outcome outcome, @Nullable String step) {
+    public Call(
+            Operation op,
+            String port,
+            String client,
+            long seq,
+            @Nullable Value value,
+            long sentNs,
+            long answeredNs,
+            Outcome outcome,
+            @Nullable String step) {
         this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false);
     }
 

@@ -99,7 +99,7 @@ final class HistoryFile {
                 answered ? integer(line, "answeredNs") : Call.NEVER,
                 outcome,
                 line.hasNonNull("step") ? line.get("step").asText() : null,
- line.path("confirm").booleanValue());
+                line.path("confirm").booleanValue());
     }
 
     private static Value value(ByteString json, boolean opaque) {

@@ -60,7 +60,7 @@ class KeyedHistoriesTest {
                         nowNs + 1,
                         Outcome.COMPLETED,
                         "" + nowNs,
- parts[0].endsWith("!")));
+                        parts[0].endsWith("!")));
             }
         }
         return checker.check();
@@ -119,12 +119,16 @@ class KeyedHistoriesTest {
                 .steps(reference.initial(), List.of(Request.put("a", "x", Value.json("1"))))
                 .getFirst()
                 .next();
-        state = reference.timeouts(reference.steps(state, take).getFirst().next()).getFirst();
+        state = reference
+                .timeouts(reference.steps(state, take).getFirst().next())
+                .getFirst();
         State retried = reference.steps(state, take).getFirst().next();
         Set<Value> ticket = Set.of(KeyedModel.Tickets.MADE_UP.of(0, Value.json("1"), 2, 0));
 
-        assertThat(reference.steps(reference.timeouts(retried).getFirst(), take)).isEmpty();
-        assertThat(reference.steps(reference.timeouts(retried, ticket).getFirst(), take)).hasSize(1);
+        assertThat(reference.steps(reference.timeouts(retried).getFirst(), take))
+                .isEmpty();
+        assertThat(reference.steps(reference.timeouts(retried, ticket).getFirst(), take))
+                .hasSize(1);
     }
 
     @Test

@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  * @param value as it was sent, and likewise {@code error}
  */
 public record JobResult(
-        Ticket ticket, boolean confirms, @Nullable Value value, @Nullable Value error, long retryMillis) {
+        Ticket ticket,
+        boolean confirms,
+        @Nullable Value value,
+        @Nullable Value error,
+        long retryMillis) {
     private static final JsonParsers PARSERS = JsonParsers.ofMadeItems(JsonParsers.MAX_DEPTH);
 
     /** A job lies deeper than it was put. */
@@ -54,7 +58,10 @@ public record JobResult(
             if (FIRST_ATTEMPT.matcher(head.toString(ISO_8859_1)).lookingAt()) {
                 return List.of();
             }
-            return FORM.matcher(item.bytes().toString(ISO_8859_1)).results().map(Ticket::of).toList();
+            return FORM.matcher(item.bytes().toString(ISO_8859_1))
+                    .results()
+                    .map(Ticket::of)
+                    .toList();
         }
 
         private static Ticket of(MatchResult parts) {

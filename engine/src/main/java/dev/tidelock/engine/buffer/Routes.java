@@ -5,21 +5,15 @@ import com.google.common.collect.SetMultimap;
 import dev.tidelock.engine.buffer.Ways.Place;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
-import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Primitive;
-import dev.tidelock.model.Rule;
-import dev.tidelock.model.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -101,11 +95,13 @@ final class Routes {
                 entrances(Stream.concat(areLong.stream(), shedding.stream())),
                 heard,
                 place -> place.previous.stream()
-                        .filter(earlier -> !longJoins.contains(place) || marks.containsEntry(earlier, Mark.AFTER_JOIN)));
+                        .filter(earlier ->
+                                !longJoins.contains(place) || marks.containsEntry(earlier, Mark.AFTER_JOIN)));
         Set<String> found = holdersWith(Set.of(Mark.AFTER_BACKLOG, Mark.BEFORE_BACKLOG));
         found.addAll(shedding);
         List<String> told = new ArrayList<>();
-        ways.shared.forEach((name, place) -> marks.get(place).stream().sorted().forEach(mark -> told.add(text(mark, name))));
+        ways.shared.forEach(
+                (name, place) -> marks.get(place).stream().sorted().forEach(mark -> told.add(text(mark, name))));
         return new Found(found, told);
     }
 

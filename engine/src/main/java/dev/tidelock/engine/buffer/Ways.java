@@ -3,7 +3,6 @@ package dev.tidelock.engine.buffer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.model.Buffer;
-import dev.tidelock.model.Connector;
 import dev.tidelock.model.Cut;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Fragment;
@@ -14,15 +13,12 @@ import dev.tidelock.model.Term;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The ways that items can take through one part, as a directed graph. */

@@ -430,7 +430,7 @@ final class Jobs implements Kind {
         long fourth = row.marks().length > 3 ? row.mark(3) : 0;
         job.toldLeaseMillis = job.state == State.OFFERED ? row.timeNanos : job.state == State.LEASED ? fourth : 0;
         job.pauseNanos = job.state == State.WAITING ? fourth : 0;
-        job.standing = row.marks().length > 4 ? Standing.values()[(int) row.mark(4)] : Standing.COUNTED;
+        job.standing = row.marks().length > 4 ? Standing.BY_CODE.get((int) row.mark(4)) : Standing.COUNTED;
         offersAreOutdated |= job.state == State.OFFERED && row.timeNanos != definition.leaseMillis();
         switch (job.state) {
             case WAITING, OFFERED, LEASED -> {
@@ -887,7 +887,7 @@ final class Jobs implements Kind {
         long fourth = state == State.LEASED ? job.toldLeaseMillis : job.pauseNanos;
         boolean mayGoUncounted = job.standing != Standing.COUNTED && (state == State.OFFERED || state == State.LEASED);
         long[] marks = Arrays.copyOf(
-                new long[] {code, job.attempts, job.serial, fourth, job.standing.ordinal()},
+                new long[] {code, job.attempts, job.serial, fourth, Standing.BY_CODE.indexOf(job.standing)},
                 mayGoUncounted ? 5 : fourth > 0 ? 4 : 3);
         long time = state == State.OFFERED ? definition.leaseMillis() : job.time;
         table.put(new TableRow(job.id, job.line.key, time, marks, items), keptItems);

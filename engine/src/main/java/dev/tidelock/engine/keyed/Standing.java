@@ -1,7 +1,9 @@
 package dev.tidelock.engine.keyed;
 
+import com.google.common.collect.ImmutableList;
+
 /**
- * What is known of who got a job's current attempt, and so whether that counts if its lease runs out. Rows store the ordinals.
+ * What is known of who got a job's current attempt, and so whether that counts if its lease runs out.
  *
  * <pre>
  *   UNCLAIMED -> DELIVERED -> UNCONFIRMED -> COUNTED      (any may be skipped)
@@ -16,6 +18,9 @@ enum Standing {
     DELIVERED,
     /** No port has told of it: it lies in a buffer, a channel has dropped it, or a fault has lost the word. */
     UNCLAIMED;
+
+    /** Rows store the codes. */
+    static final ImmutableList<Standing> BY_CODE = ImmutableList.of(COUNTED, UNCONFIRMED, DELIVERED, UNCLAIMED);
 
     Standing after(boolean takeConfirms) {
         Standing told = takeConfirms ? UNCONFIRMED : DELIVERED;

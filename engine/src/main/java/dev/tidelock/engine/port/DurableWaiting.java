@@ -7,11 +7,7 @@ import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.engine.turn.Timers;
-import dev.tidelock.model.JobItems;
-import dev.tidelock.model.Value;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,18 +15,15 @@ import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ledger;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.engine.turn.Counter;
-import dev.tidelock.engine.turn.Journal;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Value;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -335,7 +335,8 @@ final class AssembledPart {
         }
         for (KeyedStore stored : store.keyed()) {
             Region givesIn = ends.get(stored.face().index()).region;
-            KeyedBuffer buffer = new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name(), givesIn));
+            KeyedBuffer buffer =
+                    new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name(), givesIn));
             keyed.put(stored.buffer.name(), buffer);
             ends.addAll(buffer.hiddenEnds);
         }

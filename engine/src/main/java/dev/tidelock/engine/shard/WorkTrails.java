@@ -126,7 +126,9 @@ final class WorkTrails {
 
         void extend(Ways.Place from) {
             for (Ways.Place place : ways.follow(from, reached)) {
-                place.takePorts().forEach(port -> requireNonNull(ports.get(port)).takeWatchers.add(this));
+                place.takePorts()
+                        .forEach(port ->
+                                requireNonNull(ports.get(port)).takeWatchers.add(this));
                 place.crossings().forEach(this::lay);
                 crossings.addAll(place.crossings());
             }

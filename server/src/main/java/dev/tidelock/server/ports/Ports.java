@@ -1,8 +1,5 @@
 package dev.tidelock.server.ports;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.tidelock.client.proto.Redirect;
 import dev.tidelock.cluster.Directory;
 import dev.tidelock.cluster.Directory.Route;
@@ -21,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

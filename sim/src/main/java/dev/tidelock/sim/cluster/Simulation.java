@@ -313,7 +313,8 @@ public final class Simulation {
             checkState(world.settled != settled, "a keyed buffer keeps items from readers that wait");
             settled = world.settled;
             world.clients.stream()
-                    .filter(client -> client.port.operation() == Operation.TAKE && (client.isAway() || confirms.test(client)))
+                    .filter(client ->
+                            client.port.operation() == Operation.TAKE && (client.isAway() || confirms.test(client)))
                     .map(client -> client.port)
                     .distinct()
                     .toList()
@@ -338,7 +339,8 @@ public final class Simulation {
         HistoryChecker checker = new HistoryChecker(Map.of(World.NAME, scenario.connector()))
                 .fresh(true)
                 .arrivalBound(arrivalBound);
-        history.forEach(call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));
+        history.forEach(
+                call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());
         return findings;

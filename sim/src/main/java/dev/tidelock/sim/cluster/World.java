@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.Call;
-import java.util.ArrayList;
 import dev.tidelock.verify.meaning.Wiring;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 

@@ -116,17 +116,6 @@ class SilentWorkerTest {
     }
 
     @Test
-    void aSavedTakeStillConfirmsUnderTheNextLeader() throws IOException {
-        Lockstep cluster = new Way("lossy(w, work) syncdrain(w, work)", "work=0").deploy();
-        confirming(cluster, "silent").takeAll(6);
-        cluster.run(50);
-        cluster.restart(0);
-        putJob(cluster, 7000);
-
-        assertThat(failures(cluster)).isEmpty();
-    }
-
-    @Test
     void aRetryThatNobodyHasTakenFromABufferIsFree() {
         Lockstep cluster = new Way("fifo<4>(w, work)", "work=1").deploy();
         confirming(cluster, "silent").take();

@@ -65,7 +65,8 @@ final class JobsModel extends KeyedModel {
         JsonNode result = Values.exactTree(item);
         String ticket = withoutLease(value(result.path("ticket")));
         return held.entrySet().stream()
-                .filter(each -> each.getValue().ticket() instanceof Value given && withoutLease(given).equals(ticket))
+                .filter(each -> each.getValue().ticket() instanceof Value given
+                        && withoutLease(given).equals(ticket))
                 .map(each -> new Change(each.getKey(), answered(held, each.getKey(), result, nowNs)))
                 .findFirst()
                 .orElse(Change.NONE);
@@ -96,7 +97,8 @@ final class JobsModel extends KeyedModel {
         if (output == WORK) {
             long dueNs = after(nowNs, jobs.leaseMillis());
             return List.of(new Change(
-                    offer.id(), new Entry(job.key(), job.items(), INSIDE, 0, nowNs, dueNs, ticket(offer.id(), job), job.retry())));
+                    offer.id(),
+                    new Entry(job.key(), job.items(), INSIDE, 0, nowNs, dueNs, ticket(offer.id(), job), job.retry())));
         }
         List<Change> changes = new ArrayList<>(super.pop(held, output, offer, nowNs));
         int other = OUT + FAILED - output;
@@ -123,7 +125,9 @@ final class JobsModel extends KeyedModel {
     @Override
     Stream<Entry> waysToTimeOut(SortedMap<Long, Entry> held, long id) {
         Entry job = requireNonNull(held.get(id));
-        Lapse lapse = job.ticket() instanceof Value ticket && job.items().size() > 1 && !job.retry().confirmed()
+        Lapse lapse = job.ticket() instanceof Value ticket
+                        && job.items().size() > 1
+                        && !job.retry().confirmed()
                 ? tickets.lapse(ticket, work(job), job.dueNs())
                 : Lapse.COUNTS;
         Retry again = new Retry(job.retry().uncounted() + 1, false);
@@ -156,9 +160,11 @@ final class JobsModel extends KeyedModel {
     private Entry answered(SortedMap<Long, Entry> held, long id, JsonNode result, long nowNs) {
         Entry job = requireNonNull(held.get(id));
         if (result.has("extend")) {
-            boolean confirmed = job.retry().confirmed() || !result.path("ticket").asText().endsWith("-0");
+            boolean confirmed =
+                    job.retry().confirmed() || !result.path("ticket").asText().endsWith("-0");
             Retry retry = new Retry(job.retry().uncounted(), confirmed);
-            return new Entry(job.key(), job.items(), INSIDE, 0, nowNs, after(nowNs, jobs.leaseMillis()), job.ticket(), retry);
+            return new Entry(
+                    job.key(), job.items(), INSIDE, 0, nowNs, after(nowNs, jobs.leaseMillis()), job.ticket(), retry);
         }
         return result.has("value")
                 ? finished(held, id, value(result.path("value")), OUT, nowNs)

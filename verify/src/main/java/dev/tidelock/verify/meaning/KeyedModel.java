@@ -49,7 +49,14 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
             long dueNs,
             @Nullable Value ticket,
             Retry retry) {
-        Entry(Value key, List<Optional<Value>> items, int output, long turn, long sinceNs, long dueNs, @Nullable Value ticket) {
+        Entry(
+                Value key,
+                List<Optional<Value>> items,
+                int output,
+                long turn,
+                long sinceNs,
+                long dueNs,
+                @Nullable Value ticket) {
             this(key, items, output, turn, sinceNs, dueNs, ticket, Retry.FRESH);
         }
 
@@ -104,7 +111,8 @@ public abstract sealed class KeyedModel permits DelayModel, JoinModel, JobsModel
 
     /** Names attempts. A server may choose any names, so a checker has to learn them. */
     public interface Tickets {
-        Tickets MADE_UP = (id, _, attempt, uncounted) -> Value.json("\"%d-%08x%08x\"".formatted(id, uncounted, attempt));
+        Tickets MADE_UP =
+                (id, _, attempt, uncounted) -> Value.json("\"%d-%08x%08x\"".formatted(id, uncounted, attempt));
 
         Value of(long id, Value job, int attempt, int uncounted);
 

@@ -58,7 +58,8 @@ public final class Reference {
         List<State> later = new ArrayList<>();
         state.keyed()
                 .forEach((channel, entries) -> KeyedModel.of(
-                                (Primitive.Keyed) wiring.primitive(channel), KeyedModel.Tickets.withConfirmingTakesOf(confirmingTickets))
+                                (Primitive.Keyed) wiring.primitive(channel),
+                                KeyedModel.Tickets.withConfirmingTakesOf(confirmingTickets))
                         .timeouts(entries, Long.MAX_VALUE)
                         .forEach(change -> later.add(state.changed(channel, List.of(change)))));
         return later;

@@ -182,8 +182,8 @@ final class KeyedStore {
                                 entry.sinceNs(),
                                 entry.dueNs(),
                                 entry.retry().uncounted(),
- entry.retry().confirmed() ? 1 : 0,
- ticket),
+                                entry.retry().confirmed() ? 1 : 0,
+                                ticket),
                         entry.items().stream()
                                 .mapToLong(item -> item.map(Value::fingerprint).orElse(0L)))
                 .reduce(update.buffer(), Values::mix);

@@ -67,7 +67,8 @@ final class SeenTickets implements KeyedModel.Tickets {
         if (!anyConfirms) {
             return Lapse.COUNTS;
         }
-        boolean confirms = takes.containsKey(ticket) && takes.get(ticket).stream().allMatch(take -> take.alwaysConfirms);
+        boolean confirms =
+                takes.containsKey(ticket) && takes.get(ticket).stream().allMatch(take -> take.alwaysConfirms);
         return confirms && confirmingSinceNs.getOrDefault(Values.key(job), Long.MAX_VALUE) <= dueNs
                 ? Lapse.IS_FREE
                 : Lapse.EITHER;
