@@ -65,8 +65,8 @@ final class JobsModel extends KeyedModel {
         JsonNode result = Values.exactTree(item);
         String ticket = withoutLease(value(result.path("ticket")));
         return held.entrySet().stream()
-                .filter(each -> each.getValue().ticket() instanceof Value given
-                        && withoutLease(given).equals(ticket))
+                .filter(each -> each.getValue().ticket() != null
+                        && withoutLease(each.getValue().ticket()).equals(ticket))
                 .map(each -> new Change(each.getKey(), answered(held, each.getKey(), result, nowNs)))
                 .findFirst()
                 .orElse(Change.NONE);
@@ -125,10 +125,10 @@ final class JobsModel extends KeyedModel {
     @Override
     Stream<Entry> waysToTimeOut(SortedMap<Long, Entry> held, long id) {
         Entry job = requireNonNull(held.get(id));
-        Lapse lapse = job.ticket() instanceof Value ticket
+        Lapse lapse = job.ticket() != null
                         && job.items().size() > 1
                         && !job.retry().confirmed()
-                ? tickets.lapse(ticket, work(job), job.dueNs())
+                ? tickets.lapse(job.ticket(), work(job), job.dueNs())
                 : Lapse.COUNTS;
         Retry again = new Retry(job.retry().uncounted() + 1, false);
         Entry free = new Entry(job.key(), job.items(), INSIDE, 0, job.dueNs(), NEVER, null, again);
