@@ -18,7 +18,7 @@ class SilentWorkerTest {
     private static final Way FAR = new Way("sync(w, m) sync(m, work)", "m=1 work=2");
 
     /** From the buffer's {@code w} to the port. */
-    private record Way(String channels, String placement) {
+    record Way(String channels, String placement) {
         String definition() {
             return "(in, work, result, out, failed) { jobs<\"\", \"1s\", 3, 100>(in, w, result, out, failed) "
                     + channels + " }";
