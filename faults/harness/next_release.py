@@ -57,7 +57,9 @@ _EDITS = {
         r"private ShardState current\(": _INVERTED_RECORDS + r"\g<0>",
         r"return record;": f"return {_ON} ? invert(record) : record;",
         r"case ENGINE_RECORD": r"case ~ENGINE_RECORD -> applyInverted(record); \g<0>",
-        r"writeInt\(SNAPSHOT_FORMAT": rf"\g<0> + ({_ON} ? 1 : 0)",
+    },
+    "cluster/shard/state/ShardFormat": {
+        r"typed \? SNAPSHOT_FORMAT": rf"\g<0> + ({_ON} ? 1 : 0)",
         r"format > SNAPSHOT_FORMAT": r"\g<0> + 1",
     },
 }

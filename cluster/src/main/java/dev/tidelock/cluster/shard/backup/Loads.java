@@ -15,6 +15,7 @@ import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.state.Load;
+import dev.tidelock.cluster.shard.state.ShardFormat;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import java.time.Duration;
 import java.util.Base64;
@@ -63,7 +64,7 @@ public final class Loads {
         calls.serve(LOAD, this::load);
         calls.serve(
                 CHECK,
-                check -> machineOf(led(check.shard())).loadedStamp() == check.stamp()
+                check -> machineOf(led(check.shard())).holdings().facts().loadedStamp() == check.stamp()
                         && gaps(check.shard()).whole());
         calls.serve(GAPS, request -> gaps(request.shard()));
     }
@@ -138,7 +139,7 @@ public final class Loads {
     /** One at a time, so that each engine is ended for only one piece. */
     private synchronized Future<Boolean> append(Copy copy, ShardMachine machine, Load.Piece piece) {
         EngineHost host = copies.requireHost(copy.shard());
-        byte[] record = ShardMachine.loadRecord(piece);
+        byte[] record = ShardFormat.loadRecord(piece);
         var saved = new CompletableFuture<Boolean>();
         Runnable append = () -> copy.group().append(host.term(), record, committed -> {
             if (committed && piece.last()) {

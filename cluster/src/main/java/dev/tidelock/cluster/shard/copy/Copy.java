@@ -28,6 +28,7 @@ import dev.tidelock.cluster.shard.loss.Strays;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.state.Feeds;
 import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.cluster.shard.state.TermFacts;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
@@ -44,7 +45,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -142,6 +142,7 @@ public final class Copy implements LocalCopy {
                 ? new CatalogMachine(context.view(), new CatalogTerms())
                 : new ShardMachine(
                         shard,
+                        terms::level,
                         terms,
                         feeds,
                         new SpillFiles(
@@ -389,8 +390,10 @@ public final class Copy implements LocalCopy {
                 .filter(part -> terms.latest() != null && part.state() == StoredPart.State.RUNNING)
                 .map(StoredPart::connector)
                 .collect(Collectors.toSet());
-        return holdings.fences().entrySet().stream()
-                .map(fence -> new LastOrder(fence.getKey(), fence.getValue(), running.contains(fence.getKey())));
+        Stream<LastOrder> orders = holdings.facts().orders().entrySet().stream()
+                .map(order -> new LastOrder(order.getKey(), order.getValue(), running.contains(order.getKey())));
+        return Stream.concat(
+                orders, Stream.of(LastOrder.aboutShard(holdings.facts().latestOtherVersion())));
     }
 
     /** The connectors whose parts should run here, and are missing. */
@@ -547,11 +550,11 @@ public final class Copy implements LocalCopy {
 
         @Override
         public synchronized void began(
-                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
+                long term, long restartTerm, Engine engine, TermFacts facts, Function<Turn, byte[]> records) {
             limit(engine, heapShare(leastHeapBytes));
             engine.admin().mover().watch(context.view().sightings()::note);
             EngineHost next =
-                    new EngineHost(context.loop(), shard, term, engine, fences, records, this, context.tally());
+                    new EngineHost(context.loop(), shard, term, engine, facts, records, this, context.tally());
             this.restartTerm = restartTerm;
             renumbering.noteNewEngine();
             waiting = next;

@@ -5,4 +5,9 @@ package dev.tidelock.cluster.shard.copy;
  *
  * @param runs whether the copy leads, and so has applied its whole log, and has a part of the connector that is not frozen
  */
-public record LastOrder(String connector, long version, boolean runs) {}
+public record LastOrder(String connector, long version, boolean runs) {
+    /** Stands for what else a shard has logged under versions of the catalog, none of which may be given out again. */
+    static LastOrder aboutShard(long version) {
+        return new LastOrder("", version, false);
+    }
+}

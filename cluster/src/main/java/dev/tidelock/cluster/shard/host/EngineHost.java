@@ -5,7 +5,9 @@ import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.cluster.shard.state.ShardFact;
+import dev.tidelock.cluster.shard.state.ShardFormat;
+import dev.tidelock.cluster.shard.state.TermFacts;
 import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Door;
 import dev.tidelock.engine.Engine;
@@ -103,7 +105,7 @@ public final class EngineHost implements Leadership {
     private volatile boolean relayDue;
 
     // These belong to the strand.
-    private final Map<String, Long> fences;
+    private final TermFacts facts;
     private final Engine engine;
     private final long beganNanos = nowNanos();
     private final Turns turns;
@@ -114,13 +116,13 @@ public final class EngineHost implements Leadership {
             int shard,
             long term,
             Engine engine,
-            Map<String, Long> fences,
+            TermFacts facts,
             Function<Turn, byte[]> records,
             Surroundings surroundings,
             Tally tally) {
         this.shard = shard;
         this.term = term;
-        this.fences = fences;
+        this.facts = facts;
         this.engine = engine;
         this.surroundings = surroundings;
         this.tally = tally;
@@ -232,7 +234,7 @@ public final class EngineHost implements Leadership {
         return answer;
     }
 
-    /** Says whether the orders that earlier tasks {@linkplain #admits admitted} have committed. */
+    /** Says whether the facts that earlier tasks {@linkplain #log logged} have committed. */
     public CompletableFuture<Boolean> commit() {
         return ask((_, answer) -> surroundings.group().append(term, new byte[0], answer::complete));
     }
@@ -242,12 +244,15 @@ public final class EngineHost implements Leadership {
      * latest. The version is logged ahead of the order's effects, so later leaders also turn down the older orders.
      */
     public boolean admits(String connector, long stamp) {
-        long latest = fences.getOrDefault(connector, 0L);
-        if (stamp > latest) {
-            fences.put(connector, stamp);
-            surroundings.group().append(term, ShardMachine.fenceRecord(connector, stamp), _ -> {});
+        log(new ShardFact.Order(connector, stamp));
+        return facts.latest().lastOrder(connector) == stamp;
+    }
+
+    /** From the engine's thread: logs the fact ahead of this turn's record, unless the shard has it already. */
+    public void log(ShardFact fact) {
+        if (facts.add(fact)) {
+            surroundings.group().append(term, ShardFormat.factRecord(fact, surroundings.level()), _ -> {});
         }
-        return stamp >= latest;
     }
 
     @Override
@@ -365,7 +370,7 @@ public final class EngineHost implements Leadership {
                 cause);
         if (culprit != null && !(cause instanceof OutOfMemoryError)) {
             LOG.error("Shard {} was working for connector {}", shard, culprit.connector());
-            Halts.logFailure(this, Duration.ofNanos(nowNanos() - beganNanos), culprit, fences);
+            Halts.logFailure(this, Duration.ofNanos(nowNanos() - beganNanos), culprit, facts.latest());
         }
         end();
         tally.engineFailures.increment();

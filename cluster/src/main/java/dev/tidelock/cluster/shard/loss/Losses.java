@@ -62,7 +62,8 @@ public final class Losses {
                 lost(shard, holdings, catalog).stream()
                         .filter(name -> catalog.requireDeployed(name).layout().id()
                                 > Math.min(
-                                        holdings.fence(name), catalog.history().recoveredAt(shard))),
+                                        holdings.lastOrder(name),
+                                        catalog.history().recoveredAt(shard))),
                 Strays.missedOrders(shard, holdings, catalog).stream()
                         .filter(order -> order.action() != Strays.Action.RETIRE)
                         // Of a part that a recovered catalog never knew, the shard has missed nothing.
@@ -91,7 +92,7 @@ public final class Losses {
         for (StoredPart part : holdings.parts()) {
             String name = part.connector();
             Deployment deployment = catalog.deployments().get(name);
-            if (part.state() == StoredPart.State.IDLE || holdings.fence(name) > catalog.version()) {
+            if (part.state() == StoredPart.State.IDLE || holdings.lastOrder(name) > catalog.version()) {
                 continue;
             }
             if (deployment == null
@@ -123,7 +124,7 @@ public final class Losses {
                                 .noneMatch(part -> part.state() != StoredPart.State.IDLE
                                         && Strays.shouldRun(shard, part, deployment))
                         // An order that the view does not know of yet may have removed a part.
-                        && holdings.fence(deployment.name()) <= catalog.version())
+                        && holdings.lastOrder(deployment.name()) <= catalog.version())
                 .map(Deployment::name)
                 .toList();
     }

@@ -8,6 +8,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
+import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import java.time.Duration;
 import java.util.List;
@@ -17,20 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps stops and recoveries in a shard's own log, for the {@code Copy} that leads it. A recovery is named by the
- * {@linkplain History#recoveredAt version} at which an operator had the shard go on. Both are fences, under names that no connector has.
+ * {@linkplain History#recoveredAt version} at which an operator had the shard go on.
  *
  * <p>A logged stop binds every later leader, also if the neighbour that gave the evidence is gone. A logged recovery is reported to
  * the catalog, so a log that lacks it later was rolled back again.
  */
 public final class Recoveries {
-    private static final String RECOVERED = "!recovered";
-
-    /** With a connector's name. The fence is the least recovery that ends the stop. */
-    private static final String STOPPED = "!stopped ";
-
-    /** The fence is the latest term whose leader has heard its neighbours after a restart, and found no rollback. */
-    private static final String CHECKED = "!checked";
-
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     public record Resumed(int shard, long recovery) {}
@@ -48,49 +41,45 @@ public final class Recoveries {
     }
 
     public static long latest(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
-        return Math.max(holdings.fence(RECOVERED), catalog.history().recoveredAt(shard));
+        return Math.max(holdings.facts().recovered(), catalog.history().recoveredAt(shard));
     }
 
     /** Whether the log lacks its latest recovery, although it had it once. */
     static boolean isLost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
         long resumed = catalog.history().resumedAt(shard);
-        return holdings.fence(RECOVERED) < resumed && catalog.history().recoveredAt(shard) <= resumed;
+        return holdings.facts().recovered() < resumed && catalog.history().recoveredAt(shard) <= resumed;
     }
 
     /** From the engine's thread: the shard has lost records of the connector that it saved under that recovery. */
     public static void logStop(EngineHost leader, String connector, long recovery) {
-        var _ = leader.admits(STOPPED + connector, recovery + 1);
+        leader.log(new ShardFact.Stop(connector, recovery + 1));
     }
 
     public static boolean isChecked(ShardMachine.Holdings holdings, long restartTerm) {
-        return holdings.fence(CHECKED) >= restartTerm;
+        return holdings.facts().covers(new ShardFact.Checked(restartTerm));
     }
 
     /** Spares later leaders the check. A shard that was never used stays so. */
     public static void logCheck(EngineHost leader, ShardMachine.Holdings holdings) {
-        if (!holdings.fences().isEmpty()) {
-            leader.submit(0, _ -> leader.admits(CHECKED, leader.term()));
+        if (!holdings.facts().isUnused()) {
+            leader.submit(0, _ -> leader.log(new ShardFact.Checked(leader.term())));
         }
     }
 
     /** The connector of a logged stop that no recovery has ended. */
     public static Optional<String> stoppedFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
-        long latest = latest(shard, holdings, catalog);
-        return holdings.fences().entrySet().stream()
-                .filter(fence -> fence.getKey().startsWith(STOPPED) && fence.getValue() > latest)
-                .map(fence -> fence.getKey().substring(STOPPED.length()))
-                .findFirst();
+        return holdings.facts().stoppedDespite(latest(shard, holdings, catalog));
     }
 
     /** Logs the latest recovery, and then reports it. A shard that was never used has nothing to lose, and stays so. */
     public void record(EngineHost leader, ShardMachine.Holdings holdings, Catalog catalog) {
         var resumed = new Resumed(leader.shard(), latest(leader.shard(), holdings, catalog));
-        if (holdings.fences().isEmpty()
+        if (holdings.facts().isUnused()
                 || resumed.recovery() <= catalog.history().resumedAt(leader.shard())) {
             return;
         }
         if (beingReported.add(resumed)) {
-            leader.submit(0, _ -> leader.admits(RECOVERED, resumed.recovery()));
+            leader.submit(0, _ -> leader.log(new ShardFact.Recovered(resumed.recovery())));
             var _ = calls.background(() -> {
                 var _ = calls.answers(List.of(resumed), each -> report(leader, each));
                 beingReported.remove(resumed);

@@ -5,6 +5,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.shard.host.EngineHost;
+import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.net.environment.Chance;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * such <i>fork</i> is named by a version of the catalog. A leader whose log lacks the latest skips ids before it serves.
  */
 public final class Renumbering {
-    /** The fence is the latest fork for which a skip has been saved. */
-    private static final String RENUMBERED = "!renumbered";
 
     // Of the unused ids. The least clears the history that simply went on, and chance parts two forks from one state.
     private static final double LEAST_SHARE = 1.0 / 256;
@@ -43,9 +42,11 @@ public final class Renumbering {
     public synchronized void review(EngineHost leader, ShardMachine.Holdings holdings, Catalog catalog) {
         History history = catalog.history();
         // A shard that is made after a fork may have had a namesake in the other history.
-        long restored = holdings.loadedStamp() > 0 ? holdings.loadedStamp() : RestoreMark.stampIn(catalog);
+        long loaded = holdings.facts().loadedStamp();
+        long restored = loaded > 0 ? loaded : RestoreMark.stampIn(catalog);
         long fork = Longs.max(unrecordedFork, restored, history.forkedAt(), history.recoveredAt(leader.shard()));
-        if (fork <= holdings.fence(RENUMBERED)) {
+        var renumbered = new ShardFact.Renumbered(fork);
+        if (holdings.facts().covers(renumbered)) {
             return;
         }
         var skip = new Skip(engines, fork);
@@ -55,8 +56,8 @@ public final class Renumbering {
             leader.submit(0, engine -> engine.admin().skipStepIds(share));
         }
         // A shard that was never used stays so.
-        if (!holdings.fences().isEmpty()) {
-            leader.submit(0, engine -> engine.admin().saveStepIds(() -> leader.admits(RENUMBERED, fork)));
+        if (!holdings.facts().isUnused()) {
+            leader.submit(0, engine -> engine.admin().saveStepIds(() -> leader.log(renumbered)));
         }
     }
 }

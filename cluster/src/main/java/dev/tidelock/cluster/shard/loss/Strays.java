@@ -60,7 +60,7 @@ public final class Strays {
         List<Order> orders = new ArrayList<>();
         for (StoredPart part : holdings.parts()) {
             Deployment deployment = catalog.deployments().get(part.connector());
-            long fence = holdings.fence(part.connector());
+            long fence = holdings.lastOrder(part.connector());
             if (deployment == null || fence > catalog.version()) {
                 continue;
             }

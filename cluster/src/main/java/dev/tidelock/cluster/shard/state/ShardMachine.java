@@ -1,65 +1,53 @@
 package dev.tidelock.cluster.shard.state;
 
+import static dev.tidelock.cluster.shard.state.ShardFormat.ENGINE_RECORD;
+import static dev.tidelock.cluster.shard.state.ShardFormat.FACT_RECORD;
+import static dev.tidelock.cluster.shard.state.ShardFormat.LOAD_RECORD;
+import static dev.tidelock.cluster.shard.state.ShardFormat.OLD_FACT_RECORD;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.cel.Expressions;
-import dev.tidelock.cluster.catalog.UnknownFormatException;
 import dev.tidelock.cluster.shard.chunk.CopyChunks;
-import dev.tidelock.cluster.shard.host.EngineHost;
-import dev.tidelock.cluster.shard.host.Halts;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KnownRevisions;
+import dev.tidelock.engine.PartId;
 import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
 import dev.tidelock.engine.Turn;
+import dev.tidelock.engine.UnbuildablePartException;
 import dev.tidelock.engine.shard.CommittedState;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.environment.Threads;
+import dev.tidelock.net.environment.Time;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.StateMachine;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One copy of a shard: the engine's durable state, and for each connector the version of the catalog at which it last
- * took an order. A record's first byte says which of the two it changes, or that it is a piece of a backup.
- */
+/** One copy of a shard: the engine's durable state, and the {@link ShardFacts} beside it. */
 public final class ShardMachine implements StateMachine {
-    /** The first differs only in the engine's part, which tells the two apart itself. */
-    private static final int SNAPSHOT_FORMAT = 2;
-
-    private static final byte ENGINE_RECORD = 1;
-    private static final byte FENCE_RECORD = 2;
-    private static final byte LOAD_RECORD = 3;
-
-    /** In place of a connector's name: the fence of the latest restore, which concerns the whole shard. */
-    private static final String WHOLE_SHARD = "";
-
     /** Hears of this copy's terms as leader, on the apply thread. */
     public interface Leading {
-        /** Any thread may call {@code records}, which gives what to append for each turn, in their order. The engine reads {@code fences}, which its host must keep up. */
-        void began(
-                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records);
+        /** Any thread may call {@code records}, which gives what to append for each turn, in their order. */
+        void began(long term, long restartTerm, Engine engine, TermFacts facts, Function<Turn, byte[]> records);
 
         void ended();
 
@@ -67,29 +55,18 @@ public final class ShardMachine implements StateMachine {
         void mayEnd(List<String> others);
     }
 
-    /** The parts, and the version of the catalog at which each connector last took an order, at one moment. */
-    public record Holdings(List<StoredPart> parts, Map<String, Long> fences) {
-        /** See {@link ShardMachine#loadedStamp}. */
-        public long loadedStamp() {
-            return fence(WHOLE_SHARD);
-        }
-
-        public long fence(String connector) {
-            return fences.getOrDefault(connector, 0L);
+    /** The parts and the facts, at one moment. */
+    public record Holdings(List<StoredPart> parts, ShardFacts facts) {
+        public long lastOrder(String connector) {
+            return facts.lastOrder(connector);
         }
     }
 
-    /** A backup takes only the state, since the fences are versions of this cluster's catalog. */
-    public record Captured(Map<String, Long> fences, ShardState.Snapshot state) implements Snapshot {
+    /** A backup takes only the state, since the facts name versions of this cluster's catalog. */
+    public record Captured(ShardFacts facts, int level, ShardState.Snapshot state) implements Snapshot {
         @Override
         public void writeTo(OutputStream output) throws IOException {
-            DataOutputStream header = new DataOutputStream(output);
-            header.writeInt(SNAPSHOT_FORMAT);
-            header.writeInt(fences.size());
-            for (Map.Entry<String, Long> fence : fences.entrySet()) {
-                header.writeUTF(fence.getKey());
-                header.writeLong(fence.getValue());
-            }
+            ShardFormat.writeHeader(facts, level, output);
             state.writeTo(output);
         }
 
@@ -103,8 +80,10 @@ public final class ShardMachine implements StateMachine {
     private final Feeds feeds;
     private final SpillSpace spillSpace;
     private final CopyChunks chunks;
-    private final Map<String, Long> fences = new HashMap<>();
+    private final IntSupplier level;
     private final Backlog backlog = new Backlog();
+
+    private ShardFacts facts = ShardFacts.NONE;
 
     /** Without the backlog; see {@link #current}. */
     private ShardState state;
@@ -125,7 +104,10 @@ public final class ShardMachine implements StateMachine {
     private volatile long installs;
     private volatile long appliedBytes;
 
-    public ShardMachine(int shard, Leading leading, Feeds feeds, SpillSpace spillSpace, CopyChunks chunks) {
+    /** {@code level} gives that of the formats which every member reads. */
+    public ShardMachine(
+            int shard, IntSupplier level, Leading leading, Feeds feeds, SpillSpace spillSpace, CopyChunks chunks) {
+        this.level = level;
         this.chunks = chunks;
         this.spillSpace = spillSpace;
         this.leading = leading;
@@ -133,31 +115,9 @@ public final class ShardMachine implements StateMachine {
         state = CommittedState.empty(shard, spillSpace, chunks);
     }
 
-    public static byte[] engineRecord(Turn turn) {
-        return Objects.requireNonNull(turn.record()).isEmpty() ? new byte[0] : turn.recordBehind(ENGINE_RECORD);
-    }
-
-    public static byte[] fenceRecord(String connector, long stamp) {
-        byte[] name = connector.getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(1 + Long.BYTES + name.length)
-                .put(FENCE_RECORD)
-                .putLong(stamp)
-                .put(name)
-                .array();
-    }
-
-    public static byte[] loadRecord(Load.Piece piece) {
-        return piece.toRecord(LOAD_RECORD);
-    }
-
-    /** That of the latest piece which replaced the state, or 0. */
-    public synchronized long loadedStamp() {
-        return fences.getOrDefault(WHOLE_SHARD, 0L);
-    }
-
     /** Why a piece that has been applied did not count; null if it did. */
     public synchronized @Nullable String objectionTo(Load.Piece piece) {
-        return loadedStamp() == piece.stamp() ? null : load.objectionTo(piece);
+        return facts.loadedStamp() == piece.stamp() ? null : load.objectionTo(piece);
     }
 
     /** Whether anything was ever deployed here. Any thread may ask. */
@@ -177,7 +137,7 @@ public final class ShardMachine implements StateMachine {
 
     public synchronized Holdings holdings() {
         if (holdings == null) {
-            holdings = new Holdings(current().parts(), Map.copyOf(fences));
+            holdings = new Holdings(current().parts(), facts);
         }
         return holdings;
     }
@@ -231,9 +191,8 @@ public final class ShardMachine implements StateMachine {
         byte kind = record.get();
         switch (kind) {
             case ENGINE_RECORD -> applyEngineRecord(record);
-            case FENCE_RECORD -> {
-                long stamp = record.getLong();
-                fences.put(StandardCharsets.UTF_8.decode(record).toString(), stamp);
+            case OLD_FACT_RECORD, FACT_RECORD -> {
+                facts = facts.with(ShardFormat.readFact(kind, record));
                 used = true;
                 ordered = true;
             }
@@ -251,12 +210,12 @@ public final class ShardMachine implements StateMachine {
     }
 
     private void applyPiece(Load.Piece piece) {
-        ShardState whole = piece.stamp() > loadedStamp() ? load.add(piece, current()) : null;
+        ShardState whole = piece.stamp() > facts.loadedStamp() ? load.add(piece, current()) : null;
         if (whole != null) {
             feeds.endAll();
             state = whole;
-            fences.put(WHOLE_SHARD, piece.stamp());
-            whole.parts().forEach(part -> fences.put(part.connector(), piece.stamp()));
+            facts = facts.with(new ShardFact.Loaded(piece.stamp()));
+            whole.parts().forEach(part -> facts = facts.with(new ShardFact.Order(part.connector(), piece.stamp())));
             used = true;
         }
     }
@@ -268,17 +227,15 @@ public final class ShardMachine implements StateMachine {
 
     @Override
     public synchronized Snapshot snapshot() {
-        return new Captured(Map.copyOf(fences), current().snapshot());
+        return new Captured(facts, level.getAsInt(), current().snapshot());
     }
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
         feeds.endAll();
         noteChange();
-        Map<String, Long> restored = readFences(snapshot);
-        fences.clear();
-        fences.putAll(restored);
-        used = !fences.isEmpty();
+        facts = ShardFormat.readHeader(snapshot);
+        used = !facts.isUnused();
         backlog.clear();
         load = new Load();
         state = CommittedState.restore(snapshot, spillSpace, chunks);
@@ -289,22 +246,9 @@ public final class ShardMachine implements StateMachine {
         installs = state.installs();
     }
 
-    private static Map<String, Long> readFences(InputStream snapshot) throws IOException {
-        DataInputStream header = new DataInputStream(snapshot);
-        int format = header.readInt();
-        if (format < 1 || format > SNAPSHOT_FORMAT) {
-            throw new UnknownFormatException("a shard's snapshot", format, SNAPSHOT_FORMAT);
-        }
-        Map<String, Long> fences = new HashMap<>();
-        for (int left = header.readInt(); left > 0; left--) {
-            fences.put(header.readUTF(), header.readLong());
-        }
-        return fences;
-    }
-
     @Override
     public Set<HashCode> chunksOf(InputStream snapshot) throws IOException {
-        var _ = readFences(snapshot);
+        var _ = ShardFormat.readHeader(snapshot);
         return hashes(CommittedState.chunksOf(snapshot));
     }
 
@@ -317,10 +261,10 @@ public final class ShardMachine implements StateMachine {
     public void warmUp() {
         Engine engine;
         synchronized (this) {
-            engine = state.lead(1, EngineHost.nowNanos(), PartMemory.ENDLESS, part -> Halts.isHalted(part, fences));
+            engine = state.lead(1, Time.loopNanos(), PartMemory.ENDLESS, facts::isHalted);
         }
         engine.attach(new BriefHost());
-        var _ = engine.turn(EngineHost.nowNanos());
+        var _ = engine.turn(Time.loopNanos());
         // Even if no fragment here has an expression, those that it will be offered may.
         Expressions.warmUp();
     }
@@ -337,17 +281,37 @@ public final class ShardMachine implements StateMachine {
         ownTurns = turns;
         partMemory.close();
         partMemory = new PooledPartMemory();
-        Map<String, Long> termFences = new HashMap<>(fences);
-        Engine engine =
-                Halts.lead(termFences, halted -> current().lead(term, EngineHost.nowNanos(), partMemory, halted));
+        var termFacts = new TermFacts(facts);
+        Engine engine = lead(term, termFacts);
         vacantSinceNanos.ifPresent(engine::noteVacancy);
-        leading.began(term, restartTerm, engine, termFences, turn -> {
-            byte[] record = engineRecord(turn);
+        leading.began(term, restartTerm, engine, termFacts, turn -> {
+            byte[] record = ShardFormat.engineRecord(turn);
             if (record.length > 0) {
                 turns.add(turn.recordOnly());
             }
             return record;
         });
+    }
+
+    /** Starts an engine without the parts that are halted, and without those that cannot be built. */
+    private Engine lead(long term, TermFacts termFacts) {
+        Set<PartId> unbuildable = new HashSet<>();
+        while (true) {
+            try {
+                return current()
+                        .lead(
+                                term,
+                                Time.loopNanos(),
+                                partMemory,
+                                part -> unbuildable.contains(part)
+                                        || termFacts.latest().isHalted(part));
+            } catch (UnbuildablePartException e) {
+                if (!unbuildable.add(e.part())) {
+                    throw e;
+                }
+                Bugs.report("A connector could not be started", e);
+            }
+        }
     }
 
     @Override
@@ -391,7 +355,7 @@ public final class ShardMachine implements StateMachine {
     }
 
     private void applyLater(int bytes, Runnable application) {
-        long heardNanos = EngineHost.nowNanos();
+        long heardNanos = Time.loopNanos();
         backlog.add(bytes, () -> {
             state.noteTime(heardNanos);
             application.run();

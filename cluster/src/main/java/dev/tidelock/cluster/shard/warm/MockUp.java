@@ -7,7 +7,9 @@ import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Venue;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.host.Tally;
-import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.cluster.shard.state.ShardFacts;
+import dev.tidelock.cluster.shard.state.ShardFormat;
+import dev.tidelock.cluster.shard.state.TermFacts;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Engine;
@@ -52,8 +54,8 @@ public final class MockUp implements Venue, Directory, AutoCloseable {
                             part.shard(),
                             TERM,
                             engine,
-                            new HashMap<>(),
-                            ShardMachine::engineRecord,
+                            new TermFacts(ShardFacts.NONE),
+                            ShardFormat::engineRecord,
                             new Vacuum(),
                             new Tally()));
             part.fragments().stream()

@@ -7,7 +7,9 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.PortName;
 import dev.tidelock.cluster.Server;
-import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.cluster.shard.state.ShardFacts;
+import dev.tidelock.cluster.shard.state.ShardFormat;
+import dev.tidelock.cluster.shard.state.TermFacts;
 import dev.tidelock.compiler.place.Planner;
 import dev.tidelock.compiler.place.ShardSlot;
 import dev.tidelock.engine.Caller;
@@ -165,7 +167,14 @@ class EngineHostTest {
         Engine engine = CommittedState.empty(part.shard()).lead(1, EngineHost.nowNanos());
         engine.admin().install(part, List.of(), () -> {});
         return new EngineHost(
-                loop, part.shard(), 1, engine, Map.of(), ShardMachine::engineRecord, new HeldLog(), new Tally());
+                loop,
+                part.shard(),
+                1,
+                engine,
+                new TermFacts(ShardFacts.NONE),
+                ShardFormat::engineRecord,
+                new HeldLog(),
+                new Tally());
     }
 
     private final class HeldLog implements EngineHost.Surroundings {

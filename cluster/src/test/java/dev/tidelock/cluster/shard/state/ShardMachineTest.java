@@ -15,6 +15,7 @@ import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.Turn;
 import dev.tidelock.model.Part;
 import dev.tidelock.model.Value;
+import dev.tidelock.net.Levels;
 import dev.tidelock.treo.Treo;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +56,7 @@ class ShardMachineTest {
 
     ShardMachineTest() {
         leader.machine.becameLeader(1);
-        commit(ShardMachine.fenceRecord("queue", 1));
+        commit(ShardFormat.factRecord(new ShardFact.Order("queue", 1), Levels.TYPED));
         leader.engine.admin().install(part, List.of(), () -> {});
         commit(leader.turn());
     }
@@ -155,7 +156,7 @@ class ShardMachineTest {
     }
 
     private static @Nullable String load(ShardMachine machine, Load.Piece piece) {
-        machine.apply(ByteBuffer.wrap(ShardMachine.loadRecord(piece)));
+        machine.apply(ByteBuffer.wrap(ShardFormat.loadRecord(piece)));
         return machine.objectionTo(piece);
     }
 
@@ -207,6 +208,7 @@ class ShardMachineTest {
         Server(SpillSpace spillSpace) {
             machine = new ShardMachine(
                     part.shard(),
+                    () -> Levels.TYPED,
                     this,
                     new Feeds(() -> 0),
                     spillSpace,
@@ -226,8 +228,7 @@ class ShardMachineTest {
         }
 
         @Override
-        public void began(
-                long term, long restartTerm, Engine engine, Map<String, Long> fences, Function<Turn, byte[]> records) {
+        public void began(long term, long restartTerm, Engine engine, TermFacts facts, Function<Turn, byte[]> records) {
             this.engine = engine;
             this.records = records;
         }
