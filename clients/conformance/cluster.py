@@ -162,8 +162,10 @@ class Cluster:
 
     def _request(self, server: str, path: str, body: bytes | None = None) -> str:
         headers = {"Authorization": f"Bearer {self.environment['TIDELOCK_TOKEN']}", "Content-Type": "application/json"}
-        request = urllib.request.Request(f"https://127.0.0.1:{self.ports[server] + 1}/{path}", body, headers)
-        trust = ssl.create_default_context(cafile=self.environment["TIDELOCK_CA"])
+        authority = self.environment["TIDELOCK_CA"]
+        scheme = "https" if authority else "http"
+        request = urllib.request.Request(f"{scheme}://127.0.0.1:{self.ports[server] + 1}/{path}", body, headers)
+        trust = ssl.create_default_context(cafile=authority or None)
         with urllib.request.urlopen(request, context=trust) as page:
             return str(page.read().decode())
 

@@ -11,6 +11,7 @@ A value is `{"json": TEXT}` or `{"hex": OPAQUE BYTES}`. An outcome has HTTP's fi
     abandon {session}: stops waiting for a take, as its language allows; a promise of TypeScript cannot be given up
     kept {session}: lists a writer's kept outcomes
     consume {session, count}: subscribes, acknowledges each item and lists the outcomes
+    receipt {session}: waits for it, and gives `saved`
     acknowledge {session, seq}, cancel {session}, save {session}, close {session}
     flood {session, value, count}, drain {session, value, count}, clock: for timing
 """

@@ -17,10 +17,10 @@ _FULL = wire.Error(code=wire.Error.TOO_MANY)
 class Stalled:
     """Has no room for puts, so they are sent again and again. It completes a take well past its timeout."""
 
-    def __init__(self, puts: bool, withdraws: bool = True) -> None:
+    def __init__(self, puts: bool) -> None:
         self.cancelled = False
         self.openings: list[wire.Open] = []
-        self._opened = wire.Opened(is_put_port=puts, next_seq=1, generation=7, withdrawn=withdraws)
+        self._opened = wire.Opened(is_put_port=puts, next_seq=1, generation=7, withdrawn=True)
 
     def session(self, requests: Iterator[wire.Request], _: grpc.ServicerContext) -> Iterator[wire.Response]:
         due = time.monotonic() + 3
@@ -48,15 +48,6 @@ class Endings(Case):
         first, last = server.openings[0], server.openings[-1]
         self.assertTrue(last.withdraw and last.session, "only a new stream ends puts that are still on their way")
         self.assertEqual((last.session, last.generation), (first.session, 7))
-
-    @for_each_client
-    def test_closing_a_named_writer_resumes_if_the_server_cannot_withdraw(self, driver: Driver) -> None:
-        self.connect_to_stand_in(driver, (server := Stalled(puts=True, withdraws=False)).session)
-        writer = driver.writer("a/in", client="import")
-        self.assertEqual(writer.put(1, timeoutMs=0)["outcome"], "unknown")
-        writer.call("close")
-        last = server.openings[-1]
-        self.assertEqual((last.resume, last.follows, last.withdraw), (True, 7, False))
 
     @for_each_client
     def test_closing_a_writer_ends_its_own_puts_and_no_session_that_shares_its_name(self, driver: Driver) -> None:

@@ -1,4 +1,4 @@
-"""What becomes of a take behind a lossy when its client gives up a silent socket, closes or dies."""
+"""What becomes of a take behind a lossy when its client gives up a silent socket, is reset or dies."""
 
 import json
 import socket
@@ -8,7 +8,7 @@ import unittest
 from contextlib import ExitStack, suppress
 
 from cluster import Cluster, wait_until
-from driver import DRIVERS, Driver, as_json
+from driver import DRIVERS, Driver, Session, as_json
 
 _HOUR_MS = 3_600_000
 _TAPS = "import reo.lossy; taps(in[1..4], out[1..4]) { for i = 1..4 { lossy(in[i], out[i]) } }"
@@ -22,7 +22,15 @@ class Relay:
         self.cut = False
         self.given_up = threading.Event()
         self._port = port
+        self._servers: list[socket.socket] = []
         threading.Thread(target=self._accept, daemon=True).start()
+
+    def reset(self) -> None:
+        """Ends its connections as a proxy does, and is cut from then on."""
+        self.cut = True
+        for server in self._servers:
+            with suppress(OSError):
+                server.shutdown(socket.SHUT_RDWR)
 
     def _accept(self) -> None:
         with suppress(OSError):
@@ -32,6 +40,7 @@ class Relay:
                     client.close()
                 else:
                     server = socket.create_connection(("127.0.0.1", self._port))
+                    self._servers.append(server)
                     threading.Thread(target=self._requests, args=(client, server), daemon=True).start()
                     threading.Thread(target=self._responses, args=(server, client), daemon=True).start()
 
@@ -67,14 +76,25 @@ class Waiting(unittest.TestCase):
         for driver in self.drivers.values():
             self.running.callback(driver.crash)
 
-    def test_giving_up_a_silent_socket_withdraws_nothing_and_dying_does(self) -> None:
-        relays = {lane: Relay(self.cluster.ports["a"]) for lane in self.drivers}
-        readers = {}
+    def test_a_named_readers_take_stays_through_a_reset_and_its_death(self) -> None:
+        relays, readers = self._open_behind_relays(client="monitor")
+        for lane, reader in readers.items():
+            reader.call("takes", count=2, timeoutMs=_HOUR_MS)
+            reader.call("receipt")
+            relays[lane].reset()
+        time.sleep(2)
         for lane, driver in self.drivers.items():
-            listener = self.running.enter_context(relays[lane].listener)
-            self.cluster.connect(driver, cluster=f"127.0.0.1:{listener.getsockname()[1]}")
-            readers[lane] = driver.reader(f"taps/out[{lane}]", client="monitor")
-            readers[lane].send("take", timeoutMs=_HOUR_MS)
+            self.cluster.run("put", f"taps/in[{lane}]", '"after the reset"')
+            driver.crash()
+            self.cluster.run("put", f"taps/in[{lane}]", '"after the death"')
+            with self.subTest(driver.language):
+                kept = self.cluster.call("resume", port=f"taps/out[{lane}]", client="monitor", peek=True)["kept"]
+                self.assertEqual([outcome["value"] for outcome in kept], ["after the reset", "after the death"])
+
+    def test_giving_up_a_silent_socket_withdraws_nothing_and_dying_without_a_name_does(self) -> None:
+        relays, readers = self._open_behind_relays()
+        for reader in readers.values():
+            reader.send("take", timeoutMs=_HOUR_MS)
         wait_until("the takes wait", lambda: self._waiting() == len(readers))
         for relay in relays.values():
             relay.cut = True
@@ -92,6 +112,15 @@ class Waiting(unittest.TestCase):
         for driver in self.drivers.values():
             driver.crash()
         wait_until("they are withdrawn", lambda: self._waiting() == 0)
+
+    def _open_behind_relays(self, **options: object) -> tuple[dict[int, Relay], dict[int, Session]]:
+        relays = {lane: Relay(self.cluster.ports["a"]) for lane in self.drivers}
+        readers = {}
+        for lane, driver in self.drivers.items():
+            listener = self.running.enter_context(relays[lane].listener)
+            self.cluster.connect(driver, cluster=f"127.0.0.1:{listener.getsockname()[1]}")
+            readers[lane] = driver.reader(f"taps/out[{lane}]", **options)
+        return relays, readers
 
     def _waiting(self) -> int:
         ports = json.loads(self.cluster.run("inspect", "taps", "--json"))["ports"]

@@ -100,6 +100,7 @@ public final class Driver {
             case "acknowledge" -> ((PortReader) session).acknowledge(seq);
             case "cancel" -> session.cancel();
             case "save" -> session.saveDone().join();
+            case "receipt" -> reply = Map.of("saved", session.receipt().join());
             case "close" -> session.close();
             case "flood" -> flood((PortWriter) session, payload(command.get("value")), count);
             case "drain" -> drain((PortReader) session, payload(command.get("value")), count);

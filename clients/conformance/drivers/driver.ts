@@ -101,6 +101,7 @@ const commands: Record<string, (command: Command) => unknown> = {
   acknowledge: (command) => reader(command).acknowledge(command.seq),
   cancel: (command) => writer(command).cancel(),
   save: (command) => reader(command).saveDone(),
+  receipt: async (command) => ({ saved: await reader(command).receipt() }),
   close: (command) => reader(command).close(),
   async flood(command) {
     const target = writer(command);

@@ -151,6 +151,9 @@ class Driver:
     async def save(self, command: Json) -> None:
         await result_of(self.sessions[command["session"]].save_done())
 
+    async def receipt(self, command: Json) -> Json:
+        return {"saved": await result_of(self.sessions[command["session"]].receipt())}
+
     async def close(self, command: Json) -> None:
         await result_of(self.sessions[command["session"]].close())
 

@@ -154,27 +154,14 @@ export class Link {
     this.#trouble = new Trouble(open.port ?? "");
   }
 
-  /** The end of any later stream withdraws its requests. */
+  /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
   leave(): void {
-    this.#open = { ...this.#open, reconnects: false };
+    this.#open = { ...this.#open, reconnects: false, stay: false };
   }
 
   /** Ends all that was sent so far, even what is still on its way. */
   withdraw(): void {
-    this.#reopen({ withdraw: true });
-  }
-
-  asksToWithdraw(): boolean {
-    return !!this.#open.withdraw;
-  }
-
-  /** Ends all that the name's sessions have sent, unless another has resumed it by now. */
-  resumeAgain(): void {
-    this.#reopen({ withdraw: false, resume: true, follows: this.#open.generation ?? 0, generation: newId() });
-  }
-
-  #reopen(changes: Open): void {
-    this.#open = { ...this.#open, ...changes };
+    this.#open = { ...this.#open, withdraw: true };
     for (const stream of this.#streams) this.#drop(stream);
     this.#lostLeader = "";
     this.#asked.clear();

@@ -110,6 +110,7 @@ export class SessionSettings {
   readonly keepOutcomes: boolean;
   readonly forgetOnClose: boolean;
   readonly resume: boolean;
+  readonly stay: boolean;
   readonly acceptsFeeds: boolean;
   readonly ephemeral: boolean;
 
@@ -131,5 +132,6 @@ export class SessionSettings {
     this.keepOutcomes = keepOutcomes;
     this.forgetOnClose = client === undefined && !keepOutcomes;
     this.resume = client !== undefined && !keepOutcomes;
+    this.stay = client !== undefined;
   }
 }

@@ -71,6 +71,14 @@ abstract class PortSession {
     this.session.cancel();
   }
 
+  /**
+   * Resolves with true once every operation so far is saved or settled, so that no `lossy` or priority can pass it
+   * over. At a port that saves no requests it resolves with false at once.
+   */
+  receipt(): Promise<boolean> {
+    return this.session.receipt();
+  }
+
   /** Resolves once the cluster has saved done for all that has been acknowledged so far. */
   saveDone(): Promise<void> {
     return this.session.saveDone();

@@ -5,6 +5,7 @@ import { Link, type Listener, TICK_MS } from "./link.js";
 import type { SessionSettings } from "./options.js";
 import { Pacer } from "./pacer.js";
 import { Putters } from "./putters.js";
+import { Receipts } from "./receipts.js";
 import type { Servers } from "./servers.js";
 import { Takers } from "./takers.js";
 import { type Payload, toPayload } from "./values.js";
@@ -32,6 +33,7 @@ export class Session implements Listener {
   readonly #putters: Putters;
   readonly #answers: Answers;
   readonly #done = new Done(() => this.#released());
+  readonly #receipts = new Receipts();
   readonly #link: Link;
   readonly #pacer = new Pacer();
   readonly #timer = setInterval(() => this.#tick(), TICK_MS);
@@ -71,11 +73,11 @@ export class Session implements Listener {
     const callers = puts ? this.#putters : this.takers;
     this.#answers = new Answers(this.window, puts, callers, () => this.#mayReuseSeq(), !settings.keepOutcomes);
     const acceptsFeeds = !puts && settings.acceptsFeeds;
-    const { client, resume, ephemeral } = settings;
+    const { client, resume, ephemeral, stay } = settings;
     const near = servers.settings.addresses[0] ?? "";
     const direction = resume ? { isPutPort: puts } : {};
     const confirm = ephemeral && !puts;
-    const open = { port, client, resume, ephemeral, confirm, acceptsFeeds, near, ...direction };
+    const open = { port, client, resume, ephemeral, stay, confirm, acceptsFeeds, near, ...direction };
     this.#link = new Link(servers, open, this);
     this.#link.askNext();
   }
@@ -156,6 +158,13 @@ export class Session implements Listener {
     await this.#done.whenSaved();
   }
 
+  async receipt(): Promise<boolean> {
+    if (this.failure) throw this.failure;
+    const saved = this.#receipts.await(this.#newestSeq());
+    this.#reviewReceipts();
+    return saved;
+  }
+
   /** Fails, once, if the session has ended with the done of a durable name unsaved. */
   async close(): Promise<void> {
     if (!this.isClosing && !this.failure) {
@@ -183,10 +192,6 @@ export class Session implements Listener {
       this.end(new TidelockError("WRONG_DIRECTION", `${this.port} ${advice}`));
       return;
     }
-    if (this.#link.asksToWithdraw() && !opened.withdrawn && this.settings.resume) {
-      this.#link.resumeAgain();
-      return;
-    }
     if (this.atOpen === undefined) {
       const { keepOutcomes, startingAt } = this.settings;
       this.atOpen = opened;
@@ -201,11 +206,15 @@ export class Session implements Listener {
     this.#backOffUntil = 0;
     this.#cancelWanted = this.#forgetSent = false;
     this.#checkInDue = true;
+    this.#receipts.opened(opened);
+    this.#reviewReceipts();
     this.#flushSoon();
   }
 
   onResponse(response: Response): void {
     this.#apply(response);
+    this.#receipts.heard(response);
+    this.#reviewReceipts();
     this.#leaveAnswered = this.#leaveSent;
     this.#progressed();
   }
@@ -229,6 +238,7 @@ export class Session implements Listener {
     this.#putters.endBacklog(Infinity, () => error);
     this.takers.failAll(error);
     this.#done.fail(error);
+    this.#receipts.fail(error);
     this.#progressed();
   }
 
@@ -275,6 +285,14 @@ export class Session implements Listener {
   /** A put must not get a rejected one's seq if it was made already, or if a later run goes by the numbers. */
   #mayReuseSeq(): boolean {
     return !this.#puts || (this.#putters.backlog.length === 0 && this.settings.forgetOnClose);
+  }
+
+  #newestSeq(): number {
+    return this.window.next - 1 + this.#putters.backlog.length;
+  }
+
+  #reviewReceipts(): void {
+    this.#receipts.review(this.#answers.settledThrough(), this.#newestSeq());
   }
 
   #progressed(): void {

@@ -29,6 +29,15 @@ class _Blocking(PortSession):
         """Has the operations that are still waiting refused. Any that wins the race completes as usual."""
         ERRANDS.ask(self._session.cancel)
 
+    def receipt(self) -> bool:
+        """Returns True once every operation so far is saved or settled, so that no step can pass it over.
+
+        At a port that saves no requests it returns False at once.
+        """
+        saved: Pending[bool] = Pending()
+        ERRANDS.post(partial(self._session.receipt, saved))
+        return saved.result()
+
     def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
         saved: Pending[None] = Pending()
@@ -119,6 +128,10 @@ class Reader(PortReader, _Blocking):
         # How many errands are due that may give an item back. No later item may pass theirs.
         self._giving_back = 0
         self._acknowledged = Batch[int](session.release)
+
+    def take_ahead(self, count: int) -> None:
+        """Starts takes whose items go to later calls, so that their `receipt` can be awaited first."""
+        ERRANDS.ask(partial(self._session.take_ahead, count))
 
     def take(self, timeout: float | None = None) -> Outcome:
         """Takes one item. If the call is interrupted, the next take gets its item."""

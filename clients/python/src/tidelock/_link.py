@@ -112,24 +112,12 @@ class Link:
             self._current.wake.set()
 
     def leave(self) -> None:
-        """The end of any later stream withdraws its requests."""
-        self._opening.reconnects = False
+        """The end of any later stream withdraws its requests, unless an earlier one has made them stay."""
+        self._opening.reconnects = self._opening.stay = False
 
     def withdraw(self) -> None:
         """Ends all that was sent so far, even what is still on its way."""
         self._opening.withdraw = True
-        self._reopen()
-
-    def asks_to_withdraw(self) -> bool:
-        return self._opening.withdraw
-
-    def resume_again(self) -> None:
-        """Ends all that the name's sessions have sent, unless another has resumed it by now."""
-        self._opening.withdraw, self._opening.resume = False, True
-        self._opening.follows, self._opening.generation = self._opening.generation, _new_id()
-        self._reopen()
-
-    def _reopen(self) -> None:
         self._drop_all_but(None)
         self._opening.lost_leader = ""
         self._asked.clear()

@@ -86,6 +86,7 @@ class SessionOptions:
         self.client = client or f"tmp-{uuid.uuid4()}"
         self.forget_on_close = client is None and not keep_outcomes
         self.resume = client is not None and not keep_outcomes
+        self.stays = client is not None
         self.starting_at = starting_at
         self.window = window
         self.keep_outcomes = keep_outcomes

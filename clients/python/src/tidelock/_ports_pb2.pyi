@@ -74,7 +74,7 @@ class NotCompleted(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., refused: _Optional[str] = ..., unknown: _Optional[str] = ..., rejected: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "session", "unreachable_leader", "withdraw"]
+    __slots__ = ["accepts_feeds", "client", "cluster", "confirm", "ephemeral", "feed", "follows", "generation", "is_put_port", "lost_leader", "near", "port", "protocol", "reconnects", "resume", "session", "stay", "unreachable_leader", "withdraw"]
     ACCEPTS_FEEDS_FIELD_NUMBER: _ClassVar[int]
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -91,6 +91,7 @@ class Open(_message.Message):
     RECONNECTS_FIELD_NUMBER: _ClassVar[int]
     RESUME_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
+    STAY_FIELD_NUMBER: _ClassVar[int]
     UNREACHABLE_LEADER_FIELD_NUMBER: _ClassVar[int]
     WITHDRAW_FIELD_NUMBER: _ClassVar[int]
     accepts_feeds: bool
@@ -109,12 +110,13 @@ class Open(_message.Message):
     reconnects: bool
     resume: bool
     session: int
+    stay: bool
     unreachable_leader: str
     withdraw: bool
-    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., confirm: bool = ...) -> None: ...
+    def __init__(self, port: _Optional[str] = ..., client: _Optional[str] = ..., resume: bool = ..., reconnects: bool = ..., accepts_feeds: bool = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., near: _Optional[str] = ..., lost_leader: _Optional[str] = ..., generation: _Optional[int] = ..., follows: _Optional[int] = ..., is_put_port: bool = ..., protocol: _Optional[int] = ..., cluster: _Optional[str] = ..., unreachable_leader: _Optional[str] = ..., ephemeral: bool = ..., session: _Optional[int] = ..., withdraw: bool = ..., stay: bool = ..., confirm: bool = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saves_requests", "withdrawn"]
+    __slots__ = ["cluster", "done", "fallbacks", "generation", "is_put_port", "leader", "next_seq", "others_silent", "relayed", "saved_through", "saves_requests", "withdrawn"]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     DONE_FIELD_NUMBER: _ClassVar[int]
     FALLBACKS_FIELD_NUMBER: _ClassVar[int]
@@ -124,6 +126,7 @@ class Opened(_message.Message):
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     OTHERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FIELD_NUMBER: _ClassVar[int]
+    SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVES_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     WITHDRAWN_FIELD_NUMBER: _ClassVar[int]
     cluster: str
@@ -135,9 +138,10 @@ class Opened(_message.Message):
     next_seq: int
     others_silent: bool
     relayed: bool
+    saved_through: int
     saves_requests: bool
     withdrawn: bool
-    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ...) -> None: ...
+    def __init__(self, is_put_port: bool = ..., next_seq: _Optional[int] = ..., done: _Optional[int] = ..., fallbacks: _Optional[_Iterable[str]] = ..., generation: _Optional[int] = ..., cluster: _Optional[str] = ..., leader: _Optional[str] = ..., relayed: bool = ..., others_silent: bool = ..., withdrawn: bool = ..., saves_requests: bool = ..., saved_through: _Optional[int] = ...) -> None: ...
 
 class Puts(_message.Message):
     __slots__ = ["cancelled", "first_seq", "opaque", "timeout_ms", "values", "waited_ms"]
@@ -198,7 +202,7 @@ class Request(_message.Message):
     def __init__(self, open: _Optional[_Union[Open, _Mapping]] = ..., done: _Optional[int] = ..., puts: _Optional[_Iterable[_Union[Puts, _Mapping]]] = ..., takes: _Optional[_Iterable[_Union[Takes, _Mapping]]] = ..., cancel: bool = ..., forget: bool = ..., ping: bool = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., received: _Optional[int] = ..., feed_lost: bool = ..., leave: bool = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms"]
+    __slots__ = ["completed", "done_saved", "error", "feed", "next_leader", "not_completed", "opened", "ping_after_ms", "redirect", "request_gap_ms", "saved_through"]
     COMPLETED_FIELD_NUMBER: _ClassVar[int]
     DONE_SAVED_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
@@ -209,6 +213,7 @@ class Response(_message.Message):
     PING_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     REDIRECT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_GAP_MS_FIELD_NUMBER: _ClassVar[int]
+    SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     completed: _containers.RepeatedCompositeFieldContainer[Completed]
     done_saved: int
     error: Error
@@ -219,7 +224,8 @@ class Response(_message.Message):
     ping_after_ms: int
     redirect: Redirect
     request_gap_ms: int
-    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ...) -> None: ...
+    saved_through: int
+    def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., completed: _Optional[_Iterable[_Union[Completed, _Mapping]]] = ..., not_completed: _Optional[_Iterable[_Union[NotCompleted, _Mapping]]] = ..., done_saved: _Optional[int] = ..., redirect: _Optional[_Union[Redirect, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., next_leader: _Optional[str] = ..., request_gap_ms: _Optional[int] = ..., feed: _Optional[_Union[Feed, _Mapping]] = ..., ping_after_ms: _Optional[int] = ..., saved_through: _Optional[int] = ...) -> None: ...
 
 class Takes(_message.Message):
     __slots__ = ["cancelled", "count", "first_seq", "timeout_ms", "waited_ms"]

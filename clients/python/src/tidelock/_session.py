@@ -20,6 +20,7 @@ from tidelock._link import Link
 from tidelock._options import SessionOptions
 from tidelock._pacer import Pacer
 from tidelock._putters import Putters
+from tidelock._receipts import Receipts
 from tidelock._servers import Servers
 from tidelock._takers import Takers
 from tidelock._threads import LOCK, Pending
@@ -76,6 +77,7 @@ class Session:
         self.servers = servers
         self._first_seq = 1
         self._done = Done(self._released)
+        self._receipts = Receipts(self.news)
         # Whether `close` has nothing more to say of done.
         self._done_accounted_for = options.forget_on_close
         self._ticks = self._back_off_ticks = self._back_off_until = 0
@@ -87,6 +89,7 @@ class Session:
         opening = wire.Open(port=port, client=options.client, resume=options.resume, near=servers.options.addresses[0])
         opening.accepts_feeds = not puts and options.accepts_feeds
         opening.ephemeral = options.ephemeral
+        opening.stay = options.stays
         opening.confirm = options.ephemeral and not puts
         if options.resume:
             opening.is_put_port = puts
@@ -162,6 +165,15 @@ class Session:
             self.takers.add(call)
             self.flush()
 
+    def take_ahead(self, count: int) -> None:
+        with self.lock:
+            self.require_open()
+            if not 1 <= count <= self.window.room():
+                raise ValueError(f"the count must be from 1 to {self.window.room()}, not {count}")
+            for _ in range(count):
+                self.takers.start(None)
+            self.flush()
+
     def repeat(self, seq: int, call: Call) -> None:
         with self.lock:
             self.putters.repeat(seq, call)
@@ -225,6 +237,13 @@ class Session:
                 self._done.send_again()
             self.flush()
 
+    def receipt(self, promise: Promise) -> None:
+        with self.lock:
+            self._receipts.waiters.append((self._newest_seq(), promise))
+            if self.failure is not None:
+                self._receipts.fail(self.failure)
+            self.flush()
+
     def start_closing(self) -> None:
         with self.lock:
             if self.closing_since is None and self.failure is None:
@@ -260,9 +279,6 @@ class Session:
             advice = "is an output: take from it" if self._puts else "is an input: put to it"
             self.end(TidelockError(Code.WRONG_DIRECTION, f"{self.port} {advice}"))
             return
-        if self._link.asks_to_withdraw() and not opened.withdrawn and self.options.resume:
-            self._link.resume_again()
-            return
         with self.lock:
             if not self.opened.is_set():
                 self.at_open = opened
@@ -278,6 +294,9 @@ class Session:
             self._back_off_until = 0
             self._cancel_wanted = self._forget_sent = False
             self._check_in_due = True
+            self._receipts.opened(opened)
+            if self._receipts.waiters:
+                self.flush()
         self._link.wake()
         self.opened.set()
 
@@ -287,6 +306,7 @@ class Session:
             ERRANDS.run_due()
             self._keep_ticking()
             self._apply(response)
+            self._receipts.heard(response)
             self._leave_answered = self._leave_sent
             self._admit()
             self.on_progress()
@@ -341,6 +361,7 @@ class Session:
             self.putters.refuse_backlog(NEVER, error)
             self.takers.fail_all(error)
             self.news += [(promise, error, None) for _, promise in self._done.waiters]
+            self._receipts.fail(error)
             self.on_progress()
         self._link.stop()
         self._deliver()
@@ -374,6 +395,11 @@ class Session:
         self.putters.admit()
         if self.failure is None and self.answers.gap_error is None:
             self.takers.start_takes()
+        if self._receipts.waiters:
+            self._receipts.review(self.answers.settled_through(), self._newest_seq())
+
+    def _newest_seq(self) -> int:
+        return self.window.next - 1 + len(self.putters.backlog)
 
     def _released(self) -> int:
         """A writer's first put releases the outcomes of the name's earlier sessions."""

@@ -26,6 +26,15 @@ _PUTS_PER_TURN = 256
 
 
 class _Awaiting(PortSession):
+    async def receipt(self) -> bool:
+        """Returns True once every operation so far is saved or settled, so that no step can pass it over.
+
+        At a port that saves no requests it returns False at once.
+        """
+        saved: asyncio.Future[bool] = asyncio.Future()
+        self._session.receipt(saved)
+        return await saved
+
     async def save_done(self) -> None:
         """Returns once the cluster has saved done for all that has been acknowledged so far."""
         saved: asyncio.Future[None] = asyncio.Future()
@@ -126,6 +135,10 @@ class Reader(PortReader, _Awaiting):
         except BaseException as cause:
             self._stop_waiting(call, cause)
             raise
+
+    def take_ahead(self, count: int) -> None:
+        """Starts takes whose items go to later calls, so that their `receipt` can be awaited first."""
+        self._session.take_ahead(count)
 
     def __aiter__(self) -> "Reader":
         return self

@@ -150,27 +150,14 @@ final class Link {
         askNext(true);
     }
 
-    /** The end of any later stream withdraws its requests. */
+    /** The end of any later stream withdraws its requests, unless an earlier one has made them stay. */
     void leave() {
-        open = open.toBuilder().setReconnects(false).build();
+        open = open.toBuilder().setReconnects(false).setStay(false).build();
     }
 
     /** Ends all that was sent so far, even what is still on its way. */
     void withdraw() {
-        reopen(open.toBuilder().setWithdraw(true));
-    }
-
-    /** The same for all sessions of the name, unless another has resumed it by now. */
-    void resumeAgain() {
-        reopen(open.toBuilder()
-                .setWithdraw(false)
-                .setResume(true)
-                .setFollows(open.getGeneration())
-                .setGeneration(newId()));
-    }
-
-    private void reopen(Open.Builder next) {
-        open = next.build();
+        open = open.toBuilder().setWithdraw(true).build();
         streams().forEach(Stream::drop);
         lostLeader = "";
         asked.clear();
@@ -179,10 +166,6 @@ final class Link {
 
     private static long newId() {
         return IDS.nextLong(2, Long.MAX_VALUE);
-    }
-
-    boolean asksToWithdraw() {
-        return open.getWithdraw();
     }
 
     boolean isWritable() {

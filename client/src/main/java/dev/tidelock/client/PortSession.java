@@ -23,7 +23,7 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
         return session.nextSeq();
     }
 
-    /** Tells the session's cluster from every other. It is empty with servers of release 0.2.0 or before. */
+    /** Tells the session's cluster from every other. */
     public String clusterId() {
         return session.atOpen().getCluster();
     }
@@ -64,6 +64,14 @@ public abstract sealed class PortSession implements AutoCloseable permits PortWr
      */
     public void releaseThrough(long seq) {
         session.releaseThrough(seq);
+    }
+
+    /**
+     * Completes with true once every operation so far is saved or settled, so that no {@code lossy} or priority can pass it
+     * over. At a port that saves no requests it completes with false at once.
+     */
+    public CompletableFuture<Boolean> receipt() {
+        return Futures.offLoop(session.receipt(), Futures.POOL);
     }
 
     /** Completes once the cluster has saved {@code done} for all that has been acknowledged so far. */

@@ -53,6 +53,8 @@ final class Session implements Link.Listener {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Done done = new Done(this::released);
 
+    private final Receipts receipts = new Receipts();
+
     private Opened atOpen = Opened.getDefaultInstance();
     private @Nullable TidelockException failure;
     private @Nullable Callback watcher;
@@ -107,6 +109,7 @@ final class Session implements Link.Listener {
                 .setClient(options.client())
                 .setResume(resumes())
                 .setAcceptsFeeds(!puts && options.acceptsFeeds())
+                .setStay(options.stays())
                 .setEphemeral(options.expires())
                 .setConfirm(!puts && options.confirms())
                 .setNear(servers.options().addresses().get(0));
@@ -278,6 +281,20 @@ final class Session implements Link.Listener {
         return done.whenSaved();
     }
 
+    synchronized CompletableFuture<Boolean> receipt() {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        CompletableFuture<Boolean> saved = receipts.await(window.next() - 1);
+        reviewReceipts();
+        flushIn(0);
+        return saved;
+    }
+
+    private void reviewReceipts() {
+        receipts.review(answers.settledThrough(), window.next() - 1);
+    }
+
     /** Fails, once, if the session has ended with the {@code done} of a durable name unsaved. */
     synchronized CompletableFuture<Void> close() {
         if (!isClosing() && failure == null) {
@@ -309,10 +326,6 @@ final class Session implements Link.Listener {
                     Code.WRONG_DIRECTION, port + (puts ? " is an output: take from it" : " is an input: put to it")));
             return;
         }
-        if (link.asksToWithdraw() && !state.getWithdrawn() && resumes()) {
-            link.resumeAgain();
-            return;
-        }
         synchronized (this) {
             if (firstSeq == 0) {
                 atOpen = state;
@@ -331,6 +344,8 @@ final class Session implements Link.Listener {
             forgetSent = false;
             checkInDue = true;
             window.flight.urgent = state.getSavesRequests();
+            receipts.opened(state);
+            reviewReceipts();
             flushIn(0);
         }
         if (isOpen()) {
@@ -384,6 +399,8 @@ final class Session implements Link.Listener {
             }
         }
         done.saved(response.getDoneSaved());
+        receipts.heard(response);
+        reviewReceipts();
         leaveAnswered = leaveSent;
         window.flight.answered(flightBytes, waitedNanos);
         if (answers.gapError() != null && !hadGap) {
@@ -670,6 +687,7 @@ final class Session implements Link.Listener {
                 done.saved(Long.MAX_VALUE);
             }
             done.fail(error);
+            receipts.fail(error);
             wakeCallers();
         }
         link.stop();

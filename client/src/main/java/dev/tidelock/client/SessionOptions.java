@@ -12,6 +12,7 @@ import java.util.UUID;
  * @param random whether each session draws a name of its own, in place of {@code client}
  * @param expires whether the name is a worker's, which the cluster erases once the session is gone
  * @param confirms see {@link #confirming}
+ * @param stays see {@link #staying}
  */
 public record SessionOptions(
         String client,
@@ -21,7 +22,8 @@ public record SessionOptions(
         boolean shared,
         boolean random,
         boolean expires,
-        boolean confirms) {
+        boolean confirms,
+        boolean stays) {
     public static final int MAX_WINDOW = 32_768;
 
     /** How far the cluster lets a {@code seq} run ahead of {@code done}. */
@@ -54,7 +56,7 @@ public record SessionOptions(
             boolean shared,
             boolean random,
             boolean expires) {
-        this(client, forgetOnClose, firstSeq, window, shared, random, expires, false);
+        this(client, forgetOnClose, firstSeq, window, shared, random, expires, false, false);
     }
 
     /**
@@ -62,7 +64,7 @@ public record SessionOptions(
      * a reader first gets again the items that it had not acknowledged.
      */
     public static SessionOptions named(String client) {
-        return new SessionOptions(client, false, 0, MAX_WINDOW, false, false);
+        return new SessionOptions(client, false, 0, MAX_WINDOW, false, false).staying(true);
     }
 
     /** A random name for each session, which is erased when the session closes. */
@@ -83,21 +85,29 @@ public record SessionOptions(
         if (seq == 0) {
             throw new IllegalArgumentException("seq starts at 1, so it cannot be 0");
         }
-        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires, confirms);
+        return new SessionOptions(client, forgetOnClose, seq, window, shared, random, expires, confirms, stays);
     }
 
     public SessionOptions withWindow(int window) {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms);
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays);
     }
 
     /** Leaves other sessions of this name alone and every outcome kept, as a request over HTTP does. */
     public SessionOptions keepingOutcomes() {
-        return new SessionOptions(client, false, firstSeq, window, true, random, false, confirms);
+        return new SessionOptions(client, false, firstSeq, window, true, random, false, confirms, stays);
+    }
+
+    /**
+     * Whether saved requests wait on when the connection closes, as it does when a proxy ends it or the process dies. They do for a
+     * {@linkplain #named named} client, and closing the session withdraws them either way.
+     */
+    public SessionOptions staying(boolean stays) {
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, confirms, stays);
     }
 
     /** For a reader of jobs: a retry that it takes counts only once the buffer's {@code result} has had its ticket. */
     public SessionOptions confirming() {
-        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, true);
+        return new SessionOptions(client, forgetOnClose, firstSeq, window, shared, random, expires, true, stays);
     }
 
     /** A worker's name, which the cluster erases by itself once the session is gone. */
@@ -113,7 +123,8 @@ public record SessionOptions(
 
     SessionOptions forOneSession() {
         return random
-                ? new SessionOptions(randomName(), forgetOnClose, firstSeq, window, shared, false, false, confirms)
+                ? new SessionOptions(
+                        randomName(), forgetOnClose, firstSeq, window, shared, false, false, confirms, stays)
                 : this;
     }
 

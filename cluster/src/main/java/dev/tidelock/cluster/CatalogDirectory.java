@@ -88,6 +88,11 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     }
 
     @Override
+    public int level() {
+        return view.get().level();
+    }
+
+    @Override
     public List<String> connectors() {
         return view.get().connectors();
     }

@@ -1,6 +1,7 @@
 package dev.tidelock.cluster;
 
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Release;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public interface Directory {
     /** Tells this cluster from every other, and from itself before its latest restore. */
     default String clusterId() {
         return "";
+    }
+
+    /** The {@linkplain Release#newestLevel level of formats} that every server reads. */
+    default int level() {
+        return Release.newestLevel();
     }
 
     /** The names of the deployed connectors. */

@@ -32,6 +32,14 @@ public interface Admin {
     }
 
     /**
+     * Has a part that has just been paused save all requests at these ports from now on, also under later leaders, until it runs
+     * again. It needs level 3.
+     *
+     * @return as for {@link #saveRequestsAt}
+     */
+    boolean beginSavingAt(long deployment, Set<String> ports);
+
+    /**
      * Has a paused part save all requests at these ports, for a successor in which their absence would be a reason. At its other
      * ports it saves each client's first if that {@linkplain Session#identify has a ticket}, which keeps its place.
      *

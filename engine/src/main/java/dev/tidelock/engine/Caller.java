@@ -17,6 +17,12 @@ public interface Caller {
     /** Comes just before {@link #opened}, if steps rely on the absence of requests at the port. */
     default void savesRequests() {}
 
+    /**
+     * A receipt: each of the client's operations up to that one is saved or settled. One comes just before {@link #opened}, and others
+     * as the session's own requests are saved. It no longer covers an operation that is answered as unknown or rejected after it.
+     */
+    default void savedThrough(long seq) {}
+
     /** Comes just before {@link #failed}, if the name is not in the generation that the opening {@linkplain Opening#follows follows}. */
     default void outdated(long current) {}
 

@@ -10,10 +10,9 @@ package dev.tidelock.engine;
  *     on in; or {@link #ANY_GENERATION}
  * @param follows the generation that the name must be in, unless it is in {@code generation} already; or
  *     {@link #ANY_GENERATION}. It keeps out a late copy of a session's first opening.
- * @param mask what the client's generation may have been XORed with on its way out, or 0
  * @param owner what all streams of one library's session show, or 0
  */
-public record Opening(Kind kind, boolean resume, long generation, long follows, long mask, long owner) {
+public record Opening(Kind kind, boolean resume, long generation, long follows, long owner) {
 
     public static final long ANY_GENERATION = 0;
 
@@ -40,10 +39,6 @@ public record Opening(Kind kind, boolean resume, long generation, long follows, 
         public boolean isStream() {
             return this == STREAM || this == REPEATING_STREAM || this == EPHEMERAL_STREAM;
         }
-    }
-
-    public Opening(Kind kind, boolean resume, long generation, long follows, long mask) {
-        this(kind, resume, generation, follows, mask, 0);
     }
 
     public Opening(boolean resume, long generation) {

@@ -27,7 +27,7 @@ public interface Session {
 
     /**
      * The client has closed the connection that had this session's ticket, so the operation no longer waits for anyone
-     * who asked under that ticket. There is no answer, but whatever the caller hears next waits for the withdrawal.
+     * who asked under that ticket, unless it stays. There is no answer, but whatever the caller hears next waits for the withdrawal.
      */
     void withdraw(long seq);
 
@@ -79,10 +79,13 @@ public interface Session {
     void forget();
 
     /**
-     * The client will not come back to this session on another connection, so the port need not keep its name for that.
-     * It may say so on only one of its connections.
+     * The client will not come back to this session on another connection, so the port need not keep its name for that, and a
+     * {@link #close} withdraws even what was to stay. It may say so on only one of its connections.
      */
-    void unpin();
+    void leave();
+
+    /** Says, before the first request, that no closed connection is to withdraw a request that is saved for this session. */
+    default void stay() {}
 
     /** Says whose token the session has, before the first request. Its saved requests end with that token. */
     default void authorize(Bearer bearer) {}
@@ -99,13 +102,11 @@ public interface Session {
     /** This is a stream, and its client has sent the first of the requests that it had when it opened, or has said that it had none. */
     default void checkIn() {}
 
-    /** The client has closed its connection. Its operations are withdrawn, and the caller hears nothing more. */
+    /**
+     * The client's connection has closed. Its operations are withdrawn, except saved ones that {@link #stay}, and the caller hears
+     * nothing more.
+     */
     void close();
-
-    /** The same for a stream whose connection a proxy may have ended. For a moment, no step relies on its requests' absence. */
-    default void closeInDoubt() {
-        close();
-    }
 
     /**
      * The way to the client has broken: a forwarding server died, the connection fell silent, or this server is

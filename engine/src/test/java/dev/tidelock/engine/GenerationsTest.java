@@ -170,18 +170,6 @@ class GenerationsTest {
     }
 
     @Test
-    void aMaskedGenerationIsGoodOnlyUnderItsMask() {
-        open(new Opening(true, NEW));
-
-        assertThat(open(new Opening(Kind.STREAM, false, NEW ^ 1000, ANY_GENERATION, 1000)).state)
-                .isEqualTo("open");
-        assertThat(open(new Opening(Kind.STREAM, false, NEW, ANY_GENERATION, 1000)).state)
-                .isEqualTo("open");
-        assertThat(open(new Opening(Kind.STREAM, false, NEW ^ 1000, ANY_GENERATION, 2000)).state)
-                .isEqualTo("SUPERSEDED");
-    }
-
-    @Test
     void streamsThatShareANameOutlastTheLossOfTombstones() {
         Client first = open(new Opening(false, ANY_GENERATION));
         first.session.close();
@@ -202,7 +190,7 @@ class GenerationsTest {
         failOver();
         Session replacement = open(new Opening(true, NEW)).session;
         if (fate.equals("resumed")) {
-            replacement.unpin();
+            replacement.leave();
             replacement.close();
         } else {
             replacement.forget();
@@ -265,8 +253,8 @@ class GenerationsTest {
         Client second = open(writer(ANY_GENERATION));
         failOver();
         Session leaving = open(writer(first.generation)).session;
-        leaving.unpin();
-        leaving.unpin();
+        leaving.leave();
+        leaving.leave();
         leaving.close();
         eraseOthers(StoredGenerations.TOMBSTONES);
         restart();
@@ -274,7 +262,7 @@ class GenerationsTest {
 
         Client back = open(writer(second.generation));
         assertThat(back.state).isEqualTo("open");
-        back.session.unpin();
+        back.session.leave();
         back.session.close();
         run();
 
@@ -289,7 +277,7 @@ class GenerationsTest {
         open(new Opening(true, OLD));
         failOver();
         Session replacement = open(new Opening(true, NEW)).session;
-        replacement.unpin();
+        replacement.leave();
         replacement.close();
         run();
         assertThat(open(new Opening(false, OLD)).state).isEqualTo("SUPERSEDED");

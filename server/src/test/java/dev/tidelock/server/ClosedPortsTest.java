@@ -106,15 +106,6 @@ class ClosedPortsTest {
         }
     }
 
-    @Test
-    void aLibraryThatSaysNoDirectionIsToldWhichReleaseItNeeds() throws InterruptedException {
-        turnBothPortsAfterAnItem("mute");
-
-        try (var stream = reconnect("mute/in", "tester", false)) {
-            assertThat(stream.next().getError().getMessage()).contains("too old", "unknown", "release 0.4.0");
-        }
-    }
-
     private static void turnBothPortsAfterAnItem(String name) {
         cluster.deploy(name, QUEUE.formatted(name));
         put(name + "/in", 1, "7");
@@ -123,11 +114,11 @@ class ClosedPortsTest {
         cluster.deploy(name, QUEUE.formatted(name).replace("(in, out)", "(out, in)"));
     }
 
-    /** As the libraries of 0.2.0 do. */
     private static RawStream reconnect(String port, String client, boolean reader) {
         var open = Open.newBuilder()
                 .setPort(port)
                 .setClient(client)
+                .setProtocol(1)
                 .setReconnects(true)
                 .setAcceptsFeeds(reader);
         return new RawStream(cluster.address(), open, CallOptions.DEFAULT);

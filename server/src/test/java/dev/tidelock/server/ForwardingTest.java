@@ -147,8 +147,10 @@ class ForwardingTest {
         });
 
         assertThat(answer.join())
-                .isEqualTo(new Answer(
-                        200, "{\"operation\":\"put\",\"generation\":\"home.0\",\"nextSeq\":2,\"done\":1,\"kept\":[]}"));
+                .isEqualTo(
+                        new Answer(
+                                200,
+                                "{\"operation\":\"put\",\"generation\":\"home.0\",\"nextSeq\":2,\"done\":1,\"savedThrough\":1,\"kept\":[]}"));
     }
 
     private void awaitHeard(String wanted) throws InterruptedException {

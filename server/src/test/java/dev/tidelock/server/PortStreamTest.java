@@ -59,8 +59,7 @@ class PortStreamTest {
 
     @Test
     void aLibraryThatIsTooOldOrTooNewIsToldWhichReleaseItNeeds() throws Exception {
-        assertThat(errorOf(opening().setResume(true).setReconnects(true)).getMessage())
-                .contains("release 0.3.0 or later");
+        assertThat(errorOf(opening().setReconnects(true)).getMessage()).contains("release 0.4.0 or later");
         assertThat(errorOf(opening().setProtocol(2)).getMessage()).contains("upgrade the servers");
         assertThat(shard.heard).isEmpty();
     }
@@ -73,41 +72,6 @@ class PortStreamTest {
         assertThat(shard.heard).isEmpty();
     }
 
-    @Test
-    void aLibraryThatNamesNoClusterGetsAnotherGenerationFromEach() throws Exception {
-        long atHome = generationShownFor(7);
-        member.clusterId = "restored";
-
-        assertThat(generationShownFor(7)).isNotEqualTo(atHome).isEqualTo(7 ^ shard.lastOpening.mask());
-    }
-
-    @Test
-    void aLibraryThatRepeatsWithoutAGenerationIsToldWhichReleaseItNeeds() throws InterruptedException {
-        try (var stream = new RawStream(member.self().address(), opening().setReconnects(true), CallOptions.DEFAULT)) {
-            assertThat(shard.next()).startsWith("open");
-            var repeat = RawStream.takes(1, 1);
-            repeat.getTakesBuilder(0).setWaitedMs(400);
-
-            stream.send(repeat);
-
-            assertThat(stream.next().getError().getMessage()).contains("too old", "unknown", "release 0.3.0");
-            assertThat(shard.next()).isEqualTo("detach");
-        }
-    }
-
-    private long generationShownFor(long generation) throws InterruptedException {
-        try (var stream = new RawStream(member.self().address(), opening().setReconnects(true), CallOptions.DEFAULT)) {
-            while (!shard.next().startsWith("open")) {
-                // The last stream's end.
-            }
-            shard.answer(caller -> {
-                caller.joined(generation);
-                caller.opened(Operation.PUT, 1, 0);
-            });
-            return stream.next().getOpened().getGeneration();
-        }
-    }
-
     private static Open.Builder opening() {
         return Open.newBuilder().setPort("orders/in").setClient("c");
     }
@@ -115,6 +79,18 @@ class PortStreamTest {
     private Error errorOf(Open.Builder open) throws InterruptedException {
         try (var stream = new RawStream(member.self().address(), open, CallOptions.DEFAULT)) {
             return stream.next().getError();
+        }
+    }
+
+    @Test
+    void anUnknownOutcomeTakesBackAReceiptOfTheSameResponse() throws Exception {
+        try (RawStream stream = open("orders/in")) {
+            shard.answer(caller -> {
+                caller.savedThrough(5);
+                caller.unknown(3, "its step is in doubt");
+            });
+
+            assertThat(stream.next().getSavedThrough()).isEqualTo(2);
         }
     }
 

@@ -114,6 +114,7 @@ class RelayTest {
 
     private RawStream open(boolean reconnects) throws InterruptedException {
         RawStream stream = ask(opening()
+                .setProtocol(1)
                 .setReconnects(reconnects)
                 .setUnreachableLeader(leader.self().address()));
         assertThat(leader.shard.next()).isEqualTo("open orders/out c");

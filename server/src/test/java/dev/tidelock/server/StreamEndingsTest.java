@@ -96,7 +96,11 @@ class StreamEndingsTest {
         var stream = new RawStream(
                 HostAndPort.fromParts(relay.getInetAddress().getHostAddress(), relay.getLocalPort())
                         .toString(),
-                Open.newBuilder().setPort("orders/out").setClient("c").setReconnects(reconnects),
+                Open.newBuilder()
+                        .setPort("orders/out")
+                        .setClient("c")
+                        .setProtocol(1)
+                        .setReconnects(reconnects),
                 options);
         Socket toClient = relay.accept();
         Thread.startVirtualThread(() -> copy(toClient, toServer));

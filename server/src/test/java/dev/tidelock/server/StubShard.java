@@ -194,7 +194,7 @@ final class StubShard implements Leadership, Engine {
             }
 
             @Override
-            public void unpin() {}
+            public void leave() {}
 
             @Override
             public void close() {

@@ -38,6 +38,11 @@ final class OperationOptions {
     @Nullable
     Long seq;
 
+    @Option(
+            names = "--stay",
+            description = "With --client: a saved request waits on if the connection closes or this command is killed.")
+    boolean stay;
+
     @Mixin
     ClusterOption cluster;
 
@@ -85,11 +90,14 @@ final class OperationOptions {
         if (client == null && seq != null) {
             throw Failure.badInput("--seq numbers the operations of one client, so it needs --client");
         }
+        if (client == null && stay) {
+            throw Failure.badInput("--stay keeps outcomes for a client to come back to, so it needs --client");
+        }
         try {
             if (client == null) {
                 return SessionOptions.throwaway("cli-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
             }
-            SessionOptions named = SessionOptions.named(client);
+            SessionOptions named = SessionOptions.named(client).staying(stay);
             return seq == null ? named : named.startingAt(seq).keepingOutcomes();
         } catch (IllegalArgumentException e) {
             throw Failure.badInput(String.valueOf(e.getMessage()));

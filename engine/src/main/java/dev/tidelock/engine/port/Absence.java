@@ -9,19 +9,13 @@ final class Absence {
     static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Context context;
-    private final long leaseNanos;
     private final Runnable onEnd;
     private Timers.Timer timer;
 
     Absence(Context context, Runnable onEnd) {
-        this(context, LEASE_NANOS, onEnd);
-    }
-
-    Absence(Context context, long leaseNanos, Runnable onEnd) {
         this.context = context;
-        this.leaseNanos = leaseNanos;
         this.onEnd = onEnd;
-        timer = context.timers.after(leaseNanos, this::review);
+        timer = context.timers.after(LEASE_NANOS, this::review);
     }
 
     void cancel() {
@@ -29,7 +23,7 @@ final class Absence {
     }
 
     private void review() {
-        long leftNanos = leaseNanos - context.host.door().openNanos();
+        long leftNanos = LEASE_NANOS - context.host.door().openNanos();
         if (leftNanos > 0) {
             timer = context.timers.after(leftNanos, this::review);
         } else {

@@ -4,22 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.store.Effect;
-import dev.tidelock.engine.turn.Context;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A port's clients that a healthy cluster has sent away, and that may have a request of which the log knows nothing. Until each is back
  * or its lease is over, no step relies on the absence of a request here. The log names them, so their next leader or deployment waits too.
  */
 final class AwaitedClients {
-    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** In place of a {@link #hash}, for clients of which not even the names are known. It too is above any lane. */
-    private static final int ANYONE = (1 << 30) - 1;
-
     private final PortEnd port;
 
     /** Of each client that the log names. */
@@ -60,52 +53,16 @@ final class AwaitedClients {
     void await(ClientLane lane, long lastSeq) {
         if (port.canBeReason()) {
             expect(lane, lastSeq);
-            noteAbsent(lane, lane.note(Effect.Note.AWAITED));
+            absent.merge(lane, lane.note(Effect.Note.AWAITED), Math::max);
+            port.noteAwaited();
         } else {
             lane.setNote(Effect.Note.AWAITED, 0);
         }
     }
 
-    /** The client has died, or is about to be back. Its note is of another kind, or a dead one would cost the next leader a whole lease. */
-    void awaitRedial(ClientLane lane, long lastSeq) {
-        if (port.canBeReason() && !isBack(lane, lastSeq)) {
-            lane.setNote(Effect.Note.REDIALLING, Math.max(lastSeq, lane.note(Effect.Note.REDIALLING)));
-            leases.computeIfAbsent(lane, _ -> new Absence(port.region.context, REDIAL_NANOS, () -> end(lane)));
-            noteAbsent(lane, lastSeq);
-        } else if (!contains(lane)) {
-            lane.setNote(Effect.Note.REDIALLING, 0);
-        }
-    }
-
-    /** The port begins to save for a successor. If a change of leader has just erased what waited here, that awaits the repeats. */
-    void expectErased() {
-        Context context = port.region.context;
-        long openNanos =
-                Math.min(context.nowNanos - port.beganNanos, context.host.door().openNanos());
-        if (port.inherited && openNanos < REDIAL_NANOS) {
-            port.region.part.write(new Effect.Note(port.store.index(), ANYONE, Effect.Note.PARKED, 1));
-        }
-    }
-
-    /** The client lives, so it has a whole lease for its repeats. */
-    void noteRedial(ClientLane lane) {
-        Long lastSeq = absent.get(lane);
-        if (lastSeq != null && lane.note(Effect.Note.AWAITED) == 0) {
-            await(lane, lastSeq);
-        }
-    }
-
-    private void noteAbsent(ClientLane lane, long lastSeq) {
-        absent.merge(lane, lastSeq, Math::max);
-        port.noteAwaited();
-    }
-
     void restore(ClientLane lane) {
         if (lane.note(Effect.Note.AWAITED) != 0) {
             await(lane, 1);
-        }
-        if (lane.note(Effect.Note.REDIALLING) != 0) {
-            awaitRedial(lane, lane.note(Effect.Note.REDIALLING));
         }
     }
 
@@ -117,8 +74,7 @@ final class AwaitedClients {
     void restoreParked() {
         for (Effect.Note note : List.copyOf(port.store.generations().notes())) {
             if (note.kind() == Effect.Note.PARKED) {
-                long leaseNanos = note.lane() == ANYONE ? REDIAL_NANOS : Absence.LEASE_NANOS;
-                parked.put(note.lane(), new Absence(port.region.context, leaseNanos, () -> endParked(note.lane())));
+                parked.put(note.lane(), new Absence(port.region.context, () -> endParked(note.lane())));
                 port.noteAwaited();
             }
         }
@@ -172,7 +128,6 @@ final class AwaitedClients {
         if (!leases.isEmpty() && leases.containsKey(lane) && lane.part.isOpen()) {
             remove(lane);
             lane.setNote(Effect.Note.AWAITED, 0);
-            lane.setNote(Effect.Note.REDIALLING, 0);
             lane.part.noteActivity();
             lane.forgetIfBlank();
         }

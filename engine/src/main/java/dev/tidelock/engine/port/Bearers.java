@@ -19,7 +19,6 @@ final class Bearers {
 
     private final Context context;
     private final Set<Use> uses = new LinkedHashSet<>(0);
-    private final Set<Use> doubted = new LinkedHashSet<>(0);
     private final Chore checkNow;
     private final Chore checkLater;
 
@@ -38,14 +37,6 @@ final class Bearers {
         }
     }
 
-    /**
-     * A stream may have repeated the request with another token, of which release 0.4.0 logs nothing. So its client is awaited
-     * after a revocation too.
-     */
-    void doubt(ClientLane lane, Bearer bearer) {
-        doubted.add(new Use(lane, bearer));
-    }
-
     private void check() {
         uses.removeIf(use -> use.lane().waiting.count() == 0 || !use.lane().part.isOpen());
         long nowMillis = context.host.epochMillis(context.nowNanos);
@@ -53,12 +44,11 @@ final class Bearers {
             boolean revoked = context.host.door().isRevoked(use.bearer().id());
             if (revoked || nowMillis >= use.bearer().expiresMillis()) {
                 long lastSeq = withdraw(use, revoked ? "was revoked" : "expired");
-                if (lastSeq > 0 && (!revoked || doubted.contains(use)) && !AwaitedClients.isBack(use.lane(), lastSeq)) {
+                if (lastSeq > 0 && !revoked && !AwaitedClients.isBack(use.lane(), lastSeq)) {
                     use.lane().port.awaited.await(use.lane(), lastSeq);
                 }
             }
         }
-        doubted.retainAll(uses);
         if (!uses.isEmpty()) {
             checkLater.schedule();
         }
@@ -75,7 +65,7 @@ final class Bearers {
         List<Request> requests = lane.waiting.of(due, 0, Long.MAX_VALUE);
         for (Request request : requests) {
             for (PortSession session : request.sessions().stream().filter(due).toList()) {
-                session.giveUp(request.seq, "while the request waited, the token " + fate);
+                session.giveUp(request, "while the request waited, the token " + fate);
                 lane.withdraw(session, request);
             }
         }

@@ -41,9 +41,6 @@ public final class ClientLane extends Lane {
     /** Holds below this seq are from an earlier term, whose leader may have answered them already. */
     private long inherited;
 
-    /** The request that is cancelled or has not arrived, if some wait behind it and the client is there. Otherwise 0. */
-    private long missingSeq;
-
     /** Whether requests wait only for the client to say done. */
     private boolean heldBack;
 
@@ -136,6 +133,28 @@ public final class ClientLane extends Lane {
         return port.savesRequests() ? durable.saveAll() : durable.saveFirst();
     }
 
+    /** What is in the log may no longer belong there. */
+    void reviewSaved() {
+        if (durable != null) {
+            durable.reviewSaved();
+        }
+    }
+
+    /** The last seq up to which each operation is settled, or is in the log and counts for steps. */
+    long savedThrough() {
+        return durable == null || !port.savesRequests() ? position() - 1 : durable.receipts.savedThrough();
+    }
+
+    /** Whether a later request that has its receipt would be left behind a gap without this one. */
+    boolean holdsUpReceipt(Request request) {
+        for (long seq = savedThrough(); seq > request.seq; seq--) {
+            if (!requireNonNull(waiting.get(seq)).expired) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The port saves no requests, and those that it inherited are gone. */
     void stopSaving() {
         durable = null;
@@ -188,7 +207,7 @@ public final class ClientLane extends Lane {
     @Override
     public void refresh() {
         super.refresh();
-        reviewDoubts();
+        reviewHeldBack();
         notePlace();
     }
 
@@ -403,7 +422,7 @@ public final class ClientLane extends Lane {
 
     /** Answers an operation that the ledger has just settled. */
     void settled(long seq, Effect.Use outcome, boolean durable) {
-        List<PortSession> listeners = waiting.sessions(seq);
+        List<PortSession> listeners = waiting.listeners(seq);
         for (int index = 0; index < listeners.size(); index++) {
             listeners.get(index).answer(seq, outcome, durable);
         }
@@ -413,8 +432,8 @@ public final class ClientLane extends Lane {
     /** Answers the operations that the ledger has just settled. Those for which the same sessions wait are answered together. */
     void settled(long firstSeq, Effect.Run run, boolean durable) {
         for (int from = 0, to = 1; from < run.count(); from = to++) {
-            List<PortSession> listeners = waiting.sessions(firstSeq + from);
-            while (to < run.count() && waiting.sessions(firstSeq + to).equals(listeners)) {
+            List<PortSession> listeners = waiting.listeners(firstSeq + from);
+            while (to < run.count() && waiting.listeners(firstSeq + to).equals(listeners)) {
                 to++;
             }
             for (PortSession listener : listeners) {
@@ -469,18 +488,11 @@ public final class ClientLane extends Lane {
         port.ephemeral.review(this);
         if (durable != null) {
             durable.noteSign();
-            reviewDoubts();
         }
     }
 
-    /** Tells the port whether it looks as if no request waited here, though one does or is about to. */
-    private void reviewDoubts() {
-        long offerable = Math.max(0, waiting.limit() - position());
-        long missing = waiting.count() > offerable && isConnected() ? position() + offerable : 0;
-        if (missingSeq != missing) {
-            missingSeq = missing;
-            port.gaps.note(this, missing != 0);
-        }
+    /** Tells the port whether it looks as if no request waited here, though one does. */
+    private void reviewHeldBack() {
         if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
             heldBack = !heldBack;
             port.lanesOverLimit += heldBack ? 1 : -1;

@@ -96,7 +96,7 @@ public final class ClosedSession implements Session {
     public void cancel() {}
 
     @Override
-    public void unpin() {}
+    public void leave() {}
 
     private void repeat(Operation operation, long seq, @Nullable Value value) {
         if (remains != null && remains.operation() != operation) {

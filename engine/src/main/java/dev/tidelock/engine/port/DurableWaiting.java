@@ -8,6 +8,7 @@ import dev.tidelock.engine.turn.Chore;
 import dev.tidelock.engine.turn.Context;
 import dev.tidelock.engine.turn.Counter;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * record is cut, so no step that relies on a withdrawal is ever saved without it.
  */
 final class DurableWaiting {
-    /** From this level of formats on, each saved request names its own token. */
-    private static final int TOKEN_LEVEL = 2;
+    /** From this level of formats on, the log says which requests stay, and which confirm. */
+    private static final int OPTIONS_LEVEL = 3;
+
+    final Receipts receipts;
 
     private final ClientLane lane;
     private final Ledger ledger;
@@ -31,9 +34,6 @@ final class DurableWaiting {
 
     private long pastChanged;
 
-    /** See {@link LatestToken}. */
-    private @Nullable Bearer latest;
-
     private @Nullable Absence lease;
 
     /** Whether a request without a timeout may be waiting. */
@@ -42,6 +42,7 @@ final class DurableWaiting {
     DurableWaiting(ClientLane lane) {
         this.lane = lane;
         this.ledger = lane.ledger;
+        this.receipts = new Receipts(lane);
         this.context = lane.part.context;
         this.save = new Chore(context.sweeping::add, () -> {
             save();
@@ -53,14 +54,11 @@ final class DurableWaiting {
 
     /** Lets the saved requests wait again. Their timeouts start afresh. */
     void restore() {
-        latest = LatestToken.read(lane);
+        Bearer latest = LatestToken.read(lane);
         for (Effect.Await run : ledger.savedRequests()) {
             Bearer bearer = run.terms().bearer() == null ? latest : run.terms().bearer();
-            PortSession asker = PortSession.restored(context, run.terms().ticket(), bearer);
+            PortSession asker = PortSession.restored(context, run.terms(), bearer);
             lane.port.bearers.watch(lane, asker);
-            if (bearer != null && run.terms().bearer() == null && !asker.hasTicket()) {
-                lane.port.bearers.doubt(lane, bearer);
-            }
             if (run.terms().value() == null) {
                 restoreTakes(asker, run);
             } else {
@@ -70,7 +68,18 @@ final class DurableWaiting {
                 }
             }
         }
+        if (latest != null) {
+            // Its note holds only until one of them ends, so each gets the token for itself.
+            reviewSaved();
+        }
         noteSign();
+    }
+
+    void reviewSaved() {
+        for (Effect.Await run : ledger.savedRequests()) {
+            LongStream.rangeClosed(run.firstSeq(), run.lastSeq()).forEach(this::changed);
+        }
+        save.schedule();
     }
 
     /** A repeat takes the place of those who asked before and are gone, and so do its timeout and ticket. */
@@ -138,18 +147,17 @@ final class DurableWaiting {
                 ? first.nanosLeft(context.nowNanos)
                 : lane.timeouts.timeoutNanos(last, first);
         write(seq, seq, terms(first, last, timeoutNanos));
-        saveToken();
         return true;
     }
 
     void save() {
         saveChanges();
-        saveToken();
         lane.place.save();
+        receipts.issue();
     }
 
     void noteSettled() {
-        if (latest != null) {
+        if (receipts.areOwed()) {
             save.schedule();
         }
     }
@@ -165,7 +173,6 @@ final class DurableWaiting {
                 seq++;
             }
             if (seq == first) {
-                noteToken(seq, terms);
                 seq++;
             } else {
                 write(first, seq - 1, terms);
@@ -207,15 +214,31 @@ final class DurableWaiting {
         lane.part.noteActivity();
     }
 
+    /** A request with a timeout needs no lease, so those before it wait for as long as it does. */
     private void endLease() {
+        long lastTimedSeq = lastTimedSeq();
         needsLease = false;
         lane.withdrawDetached((session, request) -> {
             boolean leased = lane.timeouts.timeoutNanos(session, request) == Session.NO_TIMEOUT;
-            if (leased) {
+            needsLease |= leased && request.seq < lastTimedSeq;
+            boolean lapses = leased && request.seq > lastTimedSeq;
+            if (lapses) {
                 context.count(Counter.LAPSED_REQUESTS);
             }
-            return leased;
+            return lapses;
         });
+        noteSign();
+    }
+
+    /** Of those that have their receipt and time left, or else 0. */
+    private long lastTimedSeq() {
+        for (long seq = lane.savedThrough(); seq >= lane.position(); seq--) {
+            Effect.Terms terms = terms(seq);
+            if (terms != null && terms.timeoutNanos() > 0 && terms.timeoutNanos() != Session.NO_TIMEOUT) {
+                return seq;
+            }
+        }
+        return 0;
     }
 
     /** What the log should have of the request. Null if it is cancelled or nobody asks for it, though a round may hold it. */
@@ -233,29 +256,25 @@ final class DurableWaiting {
     }
 
     private Effect.Terms terms(Request request, PortSession asker, long timeoutNanos) {
-        Bearer bearer = context.host.level() >= TOKEN_LEVEL ? asker.bearer() : null;
-        return new Effect.Terms(timeoutNanos, asker.savedTicket(), request.value, bearer);
+        boolean withOptions = context.host.level() >= OPTIONS_LEVEL;
+        return new Effect.Terms(
+                timeoutNanos,
+                asker.savedTicket(),
+                request.value,
+                asker.bearer(),
+                withOptions && request.stays(),
+                withOptions && asker.confirms());
     }
 
     private void write(long firstSeq, long lastSeq, Effect.@Nullable Terms terms) {
         int end = lane.port.store.index();
-        noteToken(lastSeq, terms);
+        if (terms == null) {
+            receipts.noteWithdrawn(firstSeq);
+        }
         lane.part.write(
                 terms == null
                         ? new Effect.Withdraw(end, lane.id, firstSeq, lastSeq)
                         : new Effect.Await(end, lane.id, firstSeq, lastSeq, terms));
         context.hurryRecord();
-    }
-
-    private void noteToken(long seq, Effect.@Nullable Terms terms) {
-        if (terms != null && terms.bearer() == null) {
-            latest = lane.waiting.sessions(seq).getLast().bearer();
-        }
-    }
-
-    private void saveToken() {
-        if (lane.part.isOpen() && (latest != null || lane.note(Effect.Note.TOKEN_REQUESTS) != 0)) {
-            latest = LatestToken.write(lane, latest);
-        }
     }
 }

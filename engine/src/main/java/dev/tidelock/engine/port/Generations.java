@@ -30,9 +30,6 @@ final class Generations {
     /** A port may have this many tombstones though its shard has no room for them. */
     private static final int ASSURED_TOMBSTONES = 64;
 
-    /** From this level of formats on, former names are kept exactly. */
-    private static final int EXACT_LEVEL = 2;
-
     private final PortEnd port;
     private final Context context;
     private final StoredGenerations stored;
@@ -110,7 +107,7 @@ final class Generations {
 
     /** Whether an opening that does not resume belongs to this generation. */
     static boolean continues(Opening opening, long current) {
-        return matches(opening.generation(), current) || matches(opening.generation() ^ opening.mask(), current);
+        return matches(opening.generation(), current);
     }
 
     private static boolean matches(long shown, long current) {
@@ -215,8 +212,7 @@ final class Generations {
         int pages = stored.former().pages();
         if (pages == 0 || part.budget.hasRoomForNamePage()) {
             stored.nameDroppedBy(tombstone)
-                    .flatMap(key ->
-                            stored.former().pageWantedFor(tombstone.end(), key, context.host.level() >= EXACT_LEVEL))
+                    .flatMap(key -> stored.former().pageWantedFor(tombstone.end(), key))
                     .ifPresent(part::write);
         }
         part.write(tombstone);

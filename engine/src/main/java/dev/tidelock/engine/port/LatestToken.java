@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The token of a client's saved requests that name none, which are those of level 1. A leader of release 0.4.0 saves requests
- * and leaves this note as it is, so it counts only for the very requests that it was written for.
+ * Reads the token of a client's saved requests that name none, as level 1 stored them. Its note may be stale, so it counts only for the
+ * very requests that it was written for.
  */
 final class LatestToken {
     private LatestToken() {}
@@ -19,16 +19,6 @@ final class LatestToken {
         return digest == 0 || digest != digest(lane)
                 ? null
                 : new Bearer(lane.note(Effect.Note.TOKEN), lane.note(Effect.Note.TOKEN_EXPIRY));
-    }
-
-    /** Returns null if no request is left for it. */
-    static @Nullable Bearer write(ClientLane lane, @Nullable Bearer latest) {
-        long digest = latest == null ? 0 : digest(lane);
-        Bearer noted = digest == 0 ? null : latest;
-        lane.setNote(Effect.Note.TOKEN_REQUESTS, digest);
-        lane.setNote(Effect.Note.TOKEN, noted == null ? 0 : noted.id());
-        lane.setNote(Effect.Note.TOKEN_EXPIRY, noted == null ? 0 : noted.expiresMillis());
-        return noted;
     }
 
     /** 0 if there are none. */

@@ -114,11 +114,6 @@ public final class ParkedSessions {
         }
 
         @Override
-        public void confirmRetries() {
-            call(0, Session::confirmRetries);
-        }
-
-        @Override
         public void identify(long ticket) {
             call(0, session -> session.identify(ticket));
         }
@@ -179,20 +174,24 @@ public final class ParkedSessions {
         }
 
         @Override
-        public void unpin() {
-            call(0, Session::unpin);
+        public void leave() {
+            call(0, Session::leave);
+        }
+
+        @Override
+        public void stay() {
+            call(0, Session::stay);
+        }
+
+        @Override
+        public void confirmRetries() {
+            call(0, Session::confirmRetries);
         }
 
         @Override
         public void close() {
             closed = true;
             call(0, Session::close);
-        }
-
-        @Override
-        public void closeInDoubt() {
-            closed = true;
-            call(0, Session::closeInDoubt);
         }
 
         @Override
@@ -261,12 +260,12 @@ public final class ParkedSessions {
             Session session = opener.get();
             calls.forEach(call -> call.accept(session));
             opened = session;
-            leave();
+            unpark();
         }
 
         /** None of its calls has been made, so its client repeats them. */
         private void turnAway() {
-            leave();
+            unpark();
             context.afterCommit(() -> {
                 if (!closed) {
                     caller.failed(Problem.NO_SUCH_PORT, ClientLane.BEING_CHANGED);
@@ -274,7 +273,7 @@ public final class ParkedSessions {
             });
         }
 
-        private void leave() {
+        private void unpark() {
             parked.remove(this);
             parkedBytes -= bytes;
             calls.clear();

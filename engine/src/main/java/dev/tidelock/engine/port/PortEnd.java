@@ -47,15 +47,11 @@ public final class PortEnd extends OwnEnd {
 
     private long waitingBytes;
 
-    final Gaps gaps = new Gaps(this);
     final AwaitedClients awaited = new AwaitedClients(this);
     final Bearers bearers = new Bearers(region.context);
 
     /** When this leader took the port up. */
     final long beganNanos = region.context.nowNanos;
-
-    /** Whether an earlier leader had it. */
-    final boolean inherited = region.context.takingOver;
 
     /** Told of each put that begins to wait. */
     public @Nullable Runnable onPut;
@@ -68,6 +64,7 @@ public final class PortEnd extends OwnEnd {
     public PortEnd(EndStore store, Region region, int index) {
         super(store, region, index);
         this.generations = new Generations(this);
+        this.savesForSuccessor = region.part.store.savesForSuccessor().contains(definition.name());
         for (Ledger ledger : store.ledgers()) {
             add(ledger);
         }
@@ -112,11 +109,17 @@ public final class PortEnd extends OwnEnd {
         if (canBeReason()) {
             return true;
         }
-        if (all && !savesForSuccessor) {
-            awaited.expectErased();
-        }
         savesForSuccessor = all;
         return lanes().stream().allMatch(ClientLane::saveForSuccessor);
+    }
+
+    /** The part runs on after all, so the port saves only what it needs itself. */
+    public void forgetSuccessor() {
+        hasSuccessor = false;
+        if (savesForSuccessor) {
+            savesForSuccessor = false;
+            lanes().forEach(ClientLane::reviewSaved);
+        }
     }
 
     /** The port is about to close. In a move or a change, its successor is to wait for the streams that this redirects. */
@@ -210,15 +213,15 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isKnown() {
-        return !isOverLimit() && !gaps.areAwaited() && awaited.isEmpty() && !hasLanesAside();
+        return !isOverLimit() && awaited.isEmpty() && !hasLanesAside();
     }
 
     @Override
     public boolean awaitsWord() {
-        return (gaps.areAwaited() || !awaited.isEmpty()) && canBeReason();
+        return !awaited.isEmpty() && canBeReason();
     }
 
-    /** It has begun or ceased to await a request or a client. */
+    /** It has begun or ceased to await a client. */
     void noteAwaited() {
         if (awaitedWord != awaitsWord()) {
             awaitedWord = !awaitedWord;

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +73,21 @@ public final class PortSession implements Session {
 
     private boolean pinned;
 
-    private boolean redialled;
+    private boolean stays;
+
+    /** Whether its client has said that the session's end is its last word. */
+    private boolean leaving;
+
     private boolean announced;
     private boolean checkedIn;
     private boolean catchingUp;
     private boolean detached;
     private long lowestSeq = Long.MAX_VALUE;
     private long highestSeq;
+
+    /** Its requests up to this one have had their receipt. */
+    private long receipted;
+
     private long pendingDone;
     private long firstConflict = Long.MAX_VALUE;
 
@@ -88,13 +97,15 @@ public final class PortSession implements Session {
     }
 
     /** Stands for a session that asked for saved requests under an earlier leader or deployment. */
-    static PortSession restored(Context context, long ticket, @Nullable Bearer bearer) {
+    static PortSession restored(Context context, Effect.Terms terms, @Nullable Bearer bearer) {
         PortSession session = new PortSession(context, null);
-        session.ticket = ticket;
-        session.owner = ticket;
+        session.ticket = terms.ticket();
+        session.owner = terms.ticket();
         session.detached = true;
         session.restored = true;
         session.bearer = bearer;
+        session.stays = terms.stays();
+        session.confirms = terms.confirms();
         session.sentNanos = context.nowNanos;
         return session;
     }
@@ -125,10 +136,6 @@ public final class PortSession implements Session {
         pinned = port.generations.pins(opening, port.generations.of(opened));
         onlooker = opening.kind() == Opening.Kind.CALL && !opening.resume();
         opened.join(this);
-        redialled = opening.kind().isStream() && opening.generation() != Opening.ANY_GENERATION;
-        if (redialled) {
-            port.awaited.noteRedial(opened);
-        }
         if (context.handovers > 0 && opening.kind().isStream()) {
             beginStream();
         }
@@ -148,13 +155,12 @@ public final class PortSession implements Session {
         }
     }
 
-    /** Release 0.4.0 logs no stream's owner. If such a request was another's, that one is about to repeat it. */
     private static void withdrawOwnedBy(long leaver, ClientLane at) {
         at.sessions.stream()
                 .filter(session -> session.owner == leaver)
                 .toList()
                 .forEach(session -> session.fail(Problem.SUPERSEDED, "its session has been closed"));
-        at.withdrawDetached((session, _) -> session.owner == leaver || (session.restored && !session.hasTicket()));
+        at.withdrawDetached((session, _) -> session.owner == leaver);
     }
 
     @Override
@@ -173,6 +179,9 @@ public final class PortSession implements Session {
         ClientLane open = lane;
         if (open != null && hasTicket() && open.waiting.get(seq) != null) {
             Request request = open.waiting.own(seq);
+            if (open.port.savesRequests() && (stays || request.stays())) {
+                return;
+            }
             request.sessions().stream()
                     .filter(session -> session.ticket == ticket)
                     .toList()
@@ -293,11 +302,21 @@ public final class PortSession implements Session {
     }
 
     @Override
-    public void unpin() {
+    public void leave() {
+        leaving = true;
         if (lane != null && pinned) {
             pinned = false;
             lane.port.generations.unpin(lane);
         }
+    }
+
+    @Override
+    public void stay() {
+        stays = true;
+    }
+
+    boolean stays() {
+        return stays;
     }
 
     @Override
@@ -369,28 +388,21 @@ public final class PortSession implements Session {
 
     @Override
     public void close() {
-        close(false);
-    }
-
-    private void close(boolean mayReturn) {
         ClientLane left = lane;
+        boolean maySpare = left != null && left.port.savesRequests() && !leaving;
+        if (maySpare && stays) {
+            detach();
+            return;
+        }
         boolean hadPlace = left != null && !left.place.awaitsRepeat();
-        disconnect(mayReturn);
+        if (left != null && maySpare) {
+            // It may have repeated requests that were to stay.
+            withdrawAll(left, request -> !request.stays());
+            detached = true;
+        }
+        disconnect(false);
         if (left != null && hadPlace) {
             left.place.giveUp();
-        }
-    }
-
-    @Override
-    public void closeInDoubt() {
-        ClientLane left = lane;
-        boolean waited = left != null && highestSeq >= left.position();
-        close(true);
-        if (left != null && waited) {
-            left.port.awaited.awaitRedial(left, highestSeq);
-            if (left.sessions.stream().anyMatch(other -> other.redialled)) {
-                left.port.awaited.noteRedial(left);
-            }
         }
     }
 
@@ -455,6 +467,21 @@ public final class PortSession implements Session {
     void noteWaiting(long seq) {
         lowestSeq = Math.min(lowestSeq, seq);
         highestSeq = Math.max(highestSeq, seq);
+        receipted = Math.min(receipted, seq - 1);
+    }
+
+    /** An outcome needs no receipt, and a forwarder has no way to pass one on. */
+    boolean lacksReceipt() {
+        return lane != null && !hasTicket() && highestSeq > receipted && highestSeq >= lane.position();
+    }
+
+    /** The client's operations are saved or settled up to that one. */
+    void giveReceipt(long savedThrough) {
+        long seq = Math.min(savedThrough, highestSeq);
+        if (lacksReceipt() && seq > receipted && seq >= requireNonNull(lane).position()) {
+            receipted = seq;
+            tell(listener -> listener.savedThrough(seq));
+        }
     }
 
     void answer(long seq, Effect.Use outcome, boolean durable) {
@@ -531,8 +558,12 @@ public final class PortSession implements Session {
         tellCounted(listener -> listener.rejected(seq, problem, message));
     }
 
-    void giveUp(long seq, String reason) {
-        tellCounted(listener -> listener.unknown(seq, reason));
+    void giveUp(Request request, String reason) {
+        if (request.listeners().contains(this)) {
+            long seq = request.seq;
+            receipted = Math.min(receipted, seq - 1);
+            tellCounted(listener -> listener.unknown(seq, reason));
+        }
     }
 
     /** Ends the session for its client's mistake, which is no withdrawal: saved requests wait on. */
@@ -594,12 +625,14 @@ public final class PortSession implements Session {
             long done = lane.ledger.done();
             long generation = port.generations.of(lane);
             boolean saves = port.canBeReason();
+            long savedThrough = lane.savedThrough();
             tell(listener -> {
                 announced = true;
                 listener.joined(generation);
                 if (saves) {
                     listener.savesRequests();
                 }
+                listener.savedThrough(savedThrough);
                 listener.opened(port.operation(), nextSeq, done);
             });
         }
@@ -642,7 +675,13 @@ public final class PortSession implements Session {
     }
 
     private void withdrawAll(ClientLane open) {
-        open.waiting.of(this::equals, lowestSeq, highestSeq).forEach(request -> open.withdraw(this, request));
+        withdrawAll(open, _ -> true);
+    }
+
+    private void withdrawAll(ClientLane open, Predicate<Request> due) {
+        open.waiting.of(this::equals, lowestSeq, highestSeq).stream()
+                .filter(due)
+                .forEach(request -> open.withdraw(this, request));
     }
 
     /** Answers to consecutive operations, which wait for the same record. */

@@ -141,6 +141,11 @@ final class Repeats implements Caller {
     }
 
     @Override
+    public void savedThrough(long seq) {
+        pass(listener -> listener.savedThrough(seq));
+    }
+
+    @Override
     public void outdated(long current) {
         pass(listener -> listener.outdated(current));
     }

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.port;
 
+import com.google.common.collect.Iterables;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.turn.Timers;
 import dev.tidelock.model.Value;
@@ -40,6 +41,12 @@ final class Request {
     byte failedRounds;
 
     Expiry expiry = Expiry.CANCELLED;
+
+    /** Its last session has heard that the outcome is unknown, and it waits on for the sake of later requests. */
+    boolean overdue;
+
+    /** Whether a session that no longer asks for it wanted it to stay. */
+    private boolean toldToStay;
 
     /** See {@link Waiting#countInReserve}. */
     boolean inReserve;
@@ -90,6 +97,16 @@ final class Request {
         return sessions;
     }
 
+    /** The sessions that have yet to be answered. */
+    List<PortSession> listeners() {
+        return overdue ? sessions.subList(0, Math.max(0, sessions.size() - 1)) : sessions;
+    }
+
+    /** Whether anyone who has asked for it wanted no close to withdraw it. */
+    boolean stays() {
+        return toldToStay || Iterables.any(sessions, PortSession::stays);
+    }
+
     /** If the session is the last to have asked, the time starts afresh. */
     void add(PortSession session) {
         if (sessions.contains(session)) {
@@ -129,6 +146,7 @@ final class Request {
     void revive() {
         expired = false;
         shelved = false;
+        overdue = false;
         failedRounds = 0;
         expiredFor = List.of();
     }
@@ -183,10 +201,16 @@ final class Request {
     }
 
     void removeIf(Predicate<PortSession> gone) {
+        toldToStay = stays();
+        overdue = overdue && !gone.test(sessions.getLast());
         sessions = sessions.stream().filter(gone.negate()).toList();
         if (!cancellers.isEmpty()) {
             cancellers = cancellers.stream().filter(gone.negate()).toList();
         }
+        stopTimers(gone);
+    }
+
+    void stopTimers(Predicate<PortSession> gone) {
         for (int index = timeouts.size() - 1; index >= 0; index--) {
             if (gone.test(timeouts.get(index).session())) {
                 timeouts.remove(index).timer().cancel();

@@ -316,7 +316,8 @@ final class Timeouts {
             for (Request request : queued) {
                 if (lane.waiting.get(request.seq) == request
                         && request.awaitsVerdict()
-                        && request.seq > closingLimit()) {
+                        && request.seq > closingLimit()
+                        && !lane.holdsUpReceipt(request)) {
                     lane.waiting.shelve(request);
                     lane.refresh();
                 }
@@ -409,9 +410,17 @@ final class Timeouts {
                 : "the shard has no memory to keep another refusal for this client; say done";
     }
 
+    /** The request goes, unless that would leave a later one that has its receipt behind a gap. It then gets its verdict in its turn. */
     private void giveUp(PortSession session, Request request, String reason) {
-        if (request.sessions().contains(session)) {
-            session.giveUp(request.seq, reason);
+        if (!request.sessions().contains(session)) {
+            return;
+        }
+        session.giveUp(request, reason);
+        if (request.expired && request.sessions().size() == 1 && lane.holdsUpReceipt(request)) {
+            request.overdue = true;
+            request.stopTimers(session::equals);
+            awaitRefusal(session, request);
+        } else {
             lane.withdraw(session, request);
         }
     }

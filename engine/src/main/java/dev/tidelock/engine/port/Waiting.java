@@ -211,10 +211,16 @@ public final class Waiting {
         return found;
     }
 
-    /** Those that wait for the operation's answer. */
+    /** Those that ask for the operation. */
     List<PortSession> sessions(long seq) {
         Request request = requests.get(seq);
         return request == null ? List.of() : request.sessions();
+    }
+
+    /** Those of them that wait for its answer. */
+    List<PortSession> listeners(long seq) {
+        Request request = requests.get(seq);
+        return request == null ? List.of() : request.listeners();
     }
 
     /** The first operations have been settled, whether or not their requests are known. */

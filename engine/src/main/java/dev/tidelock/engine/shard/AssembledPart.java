@@ -180,6 +180,7 @@ final class AssembledPart {
             } else {
                 ports.values().forEach(PortEnd::start);
             }
+            ports.values().forEach(PortEnd::forgetSuccessor);
             buffers.resume();
         }
         if (stage == Stage.PAUSED) {
@@ -188,6 +189,17 @@ final class AssembledPart {
         ends.forEach(LiveEnd::changed);
         // A fragment with no ends of its own may have been offered a step while it was frozen.
         searchAgain();
+    }
+
+    boolean beginSavingAt(Set<String> names) {
+        List<String> added = ports.keySet().stream()
+                .filter(name -> names.contains(name) && !store.savesAt(name))
+                .sorted()
+                .toList();
+        if (!added.equals(store.savesForSuccessor())) {
+            live.write(new Effect.SaveForSuccessor(added));
+        }
+        return added.stream().allMatch(name -> requireNonNull(ports.get(name)).saveForSuccessor(true));
     }
 
     boolean saveRequestsAt(Set<String> names) {

@@ -112,7 +112,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
                 recover(part);
             }
         }
-        context.takingOver = false;
         keepLinks();
     }
 
@@ -333,6 +332,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         Delivery.Receipt receipt =
                 parts.containsKey(delivery.deployment()) ? Delivery.Receipt.STARTED : arrivals.accept(delivery);
         context.afterCommit(() -> saved.accept(receipt));
+    }
+
+    @Override
+    public boolean beginSavingAt(long deployment, Set<String> ports) {
+        AssembledPart part = parts.get(deployment);
+        return part == null || !part.live.isPaused() || part.beginSavingAt(ports);
     }
 
     @Override

@@ -79,6 +79,9 @@ public sealed interface Effect {
     /** Gives a part the {@link Part#savingPorts} that it was installed without. */
     record SaveAt(List<String> ports) implements Effect {}
 
+    /** A paused part saves requests at these ports too, for its successor, until it runs again. It needs level 3. */
+    record SaveForSuccessor(List<String> ports) implements Effect {}
+
     /** Only release 0.3 wrote it, for a wait at the end of a change. It changes nothing. */
     record Returns(boolean awaited) implements Effect {}
 
@@ -146,14 +149,22 @@ public sealed interface Effect {
      * @param ticket of the last to ask for it
      * @param value of a put
      * @param bearer of the last to ask for it, from level 2 on. Without it, the client's {@link Note#TOKEN} counts.
+     * @param stays whether no close withdraws it, from level 3 on
+     * @param confirms whether the last to ask for it confirms the retries of jobs, from level 3 on
      */
     record Terms(
             long timeoutNanos,
             long ticket,
             @Nullable Value value,
-            @Nullable Bearer bearer) {
+            @Nullable Bearer bearer,
+            boolean stays,
+            boolean confirms) {
         Terms(long timeoutNanos, long ticket, @Nullable Value value) {
             this(timeoutNanos, ticket, value, null);
+        }
+
+        public Terms(long timeoutNanos, long ticket, @Nullable Value value, @Nullable Bearer bearer) {
+            this(timeoutNanos, ticket, value, bearer, false, false);
         }
     }
 

@@ -83,6 +83,8 @@ public final class Format {
     static final int EXACT_NAMES_PAGE = 88;
 
     // From level 3 on.
+    static final int AWAIT_WITH_OPTIONS = 90;
+    static final int SAVE_FOR_SUCCESSOR = 91;
     static final int CONFIRMING_TAKES = 95;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
@@ -104,6 +106,11 @@ public final class Format {
     static final int FINGERPRINT = 2;
     static final int REFUSAL = 4;
     static final int SOURCE = 8;
+
+    // The options of a saved request, as bits.
+    static final int WITH_TOKEN = 1;
+    static final int STAYS = 2;
+    static final int CONFIRMS = 4;
 
     // The kinds of a share's parts.
     static final int HELD_USE = 0;

@@ -28,9 +28,6 @@ public final class FormerNames {
 
     private static final int EXACT_KEYS = PAGE_BYTES / Long.BYTES;
 
-    /** A filter with this many claims about one other key in 70 million. */
-    private static final int FILTER_KEYS = 800;
-
     private static final int BITS_SET = 16;
     private static final long ROOT = 1;
 
@@ -40,14 +37,13 @@ public final class FormerNames {
         return !pages.isEmpty() && path(key).stream().anyMatch(page -> page.mayContain(key));
     }
 
-    /** The page to add, if none of that kind on the key's path has room. The first filter needs no effect. */
-    public Optional<Effect.NamesPage> pageWantedFor(int end, long key, boolean exact) {
+    /** The page to add, if no exact one on the key's path has room. */
+    public Optional<Effect.NamesPage> pageWantedFor(int end, long key) {
         List<Page> path = path(key);
-        boolean wanted = exact
-                ? path.stream().noneMatch(Page::listsMore)
-                : !path.isEmpty() && path.stream().allMatch(page -> page.keys >= FILTER_KEYS);
         long number = path.isEmpty() ? ROOT : number(key, path.size());
-        return wanted ? Optional.of(new Effect.NamesPage(end, number, 0, exact, ByteString.EMPTY)) : Optional.empty();
+        return path.stream().noneMatch(Page::listsMore)
+                ? Optional.of(new Effect.NamesPage(end, number, 0, true, ByteString.EMPTY))
+                : Optional.empty();
     }
 
     public int pages() {

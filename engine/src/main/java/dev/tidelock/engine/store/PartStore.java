@@ -47,6 +47,7 @@ public final class PartStore {
     private final Sharing ofOutcomes = new Sharing();
     private final Sharing ofCells = new Sharing();
     private Stage stage = Stage.RUNNING;
+    private List<String> savesForSuccessor = List.of();
     private long steps;
     private long timeNanos;
 
@@ -97,6 +98,11 @@ public final class PartStore {
     /** See {@link Part#savingPorts}. */
     public boolean savesAt(String port) {
         return savingPorts == null || savingPorts.contains(port);
+    }
+
+    /** See {@link Effect.SaveForSuccessor}. */
+    public List<String> savesForSuccessor() {
+        return savesForSuccessor;
     }
 
     public Optional<EndStore> port(String name) {
@@ -311,7 +317,11 @@ public final class PartStore {
             case Effect.Orphan orphan -> orphans.add(orphan);
             case Effect.Locate locate -> locations.put(locate.origin(), locate);
             case Effect.Time time -> timeNanos = time.nanos();
-            case Effect.Enter enter -> stage = enter.stage();
+            case Effect.SaveForSuccessor saving -> savesForSuccessor = saving.ports();
+            case Effect.Enter enter -> {
+                stage = enter.stage();
+                savesForSuccessor = stage == Stage.RUNNING ? List.of() : savesForSuccessor;
+            }
             default -> throw new IllegalArgumentException("not an effect on a part: " + effect);
         }
     }
@@ -362,6 +372,9 @@ public final class PartStore {
     void describe(Consumer<Effect> out) {
         out.accept(install);
         out.accept(new Effect.Enter(stage));
+        if (!savesForSuccessor.isEmpty()) {
+            out.accept(new Effect.SaveForSuccessor(savesForSuccessor));
+        }
         locations().forEach(out);
         describeContents(() -> out);
     }

@@ -123,11 +123,12 @@ public final class RecordReader {
                         end(), small(), new OutcomeChunk(chunk(), small(), in.readBytes(), list(this::chunk)), small());
             case Format.SELECT -> new Effect.Select(number());
             case Format.SAVE_AT -> new Effect.SaveAt(list(in::readString));
+            case Format.SAVE_FOR_SUCCESSOR -> new Effect.SaveForSuccessor(list(in::readString));
             case Format.STEPS -> new Effect.Steps(number());
             case Format.RETURNS -> new Effect.Returns(small() != 0);
             case Format.DONE -> new Effect.Done(end(), small(), number());
-            case Format.AWAIT, Format.AWAIT_WITH_TOKEN ->
-                new Effect.Await(end(), small(), number(), number(), terms(tag == Format.AWAIT_WITH_TOKEN));
+            case Format.AWAIT, Format.AWAIT_WITH_TOKEN, Format.AWAIT_WITH_OPTIONS ->
+                new Effect.Await(end(), small(), number(), number(), terms(tag));
             case Format.SINCE, Format.SINCE_ARRIVAL ->
                 new Effect.Since(end(), small(), number(), number(), tag == Format.SINCE_ARRIVAL);
             case Format.TIME -> new Effect.Time(number());
@@ -317,8 +318,15 @@ public final class RecordReader {
         return Math.toIntExact(number());
     }
 
-    private Effect.Terms terms(boolean withToken) throws IOException {
-        return new Effect.Terms(number(), number(), value(), withToken ? new Bearer(number(), number()) : null);
+    private Effect.Terms terms(int tag) throws IOException {
+        int options = tag == Format.AWAIT_WITH_OPTIONS ? small() : tag == Format.AWAIT ? 0 : Format.WITH_TOKEN;
+        return new Effect.Terms(
+                number(),
+                number(),
+                value(),
+                (options & Format.WITH_TOKEN) != 0 ? new Bearer(number(), number()) : null,
+                (options & Format.STAYS) != 0,
+                (options & Format.CONFIRMS) != 0);
     }
 
     private static Effect expiryOrNote(int end, long key, long number) {

@@ -126,12 +126,8 @@ public final class RecordWriter {
                 numbers(skip);
             }
             case Effect.Select select -> numbers(Format.SELECT, select.deployment());
-            case Effect.SaveAt saving -> {
-                numbers(Format.SAVE_AT, saving.ports().size());
-                for (String port : saving.ports()) {
-                    out.writeStringNoTag(port);
-                }
-            }
+            case Effect.SaveAt saving -> ports(Format.SAVE_AT, saving.ports());
+            case Effect.SaveForSuccessor saving -> ports(Format.SAVE_FOR_SUCCESSOR, saving.ports());
             case Effect.Steps steps -> {
                 number(Format.STEPS);
                 number(steps.count());
@@ -139,16 +135,7 @@ public final class RecordWriter {
             case Effect.Returns returns -> numbers(Format.RETURNS, returns.awaited() ? 1 : 0);
             case Effect.Time time -> numbers(Format.TIME, time.nanos());
             case Effect.Done done -> numbers(Format.DONE, done.end(), done.lane(), done.seq());
-            case Effect.Await await -> {
-                Bearer bearer = await.terms().bearer();
-                int tag = bearer == null ? Format.AWAIT : Format.AWAIT_WITH_TOKEN;
-                numbers(tag, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
-                numbers(await.terms().timeoutNanos(), await.terms().ticket());
-                value(await.terms().value());
-                if (bearer != null) {
-                    numbers(bearer.id(), bearer.expiresMillis());
-                }
-            }
+            case Effect.Await await -> await(await);
             case Effect.Since since -> {
                 numbers(since.onArrival() ? Format.SINCE_ARRIVAL : Format.SINCE, since.end(), since.lane());
                 numbers(since.seq(), since.timeNanos());
@@ -415,6 +402,29 @@ public final class RecordWriter {
         numbers(route.size());
         for (int shard : route) {
             numbers(shard);
+        }
+    }
+
+    private void ports(int tag, List<String> ports) throws IOException {
+        numbers(tag, ports.size());
+        for (String port : ports) {
+            out.writeStringNoTag(port);
+        }
+    }
+
+    private void await(Effect.Await await) throws IOException {
+        Effect.Terms terms = await.terms();
+        Bearer bearer = terms.bearer();
+        int options = (terms.stays() ? Format.STAYS : 0) | (terms.confirms() ? Format.CONFIRMS : 0);
+        int tag = options != 0 ? Format.AWAIT_WITH_OPTIONS : bearer == null ? Format.AWAIT : Format.AWAIT_WITH_TOKEN;
+        numbers(tag, await.end(), await.lane(), await.firstSeq(), await.lastSeq());
+        if (options != 0) {
+            numbers(bearer == null ? options : options | Format.WITH_TOKEN);
+        }
+        numbers(terms.timeoutNanos(), terms.ticket());
+        value(terms.value());
+        if (bearer != null) {
+            numbers(bearer.id(), bearer.expiresMillis());
         }
     }
 

@@ -89,9 +89,6 @@ public final class Context {
     /** See {@link dev.tidelock.engine.Engine#noteVacancy}. */
     public OptionalLong vacantSinceNanos = OptionalLong.empty();
 
-    /** While this leader starts the parts that it found in the log. */
-    public boolean takingOver = true;
-
     public Context(Store store, long term, long nowNanos, Links.Listener listener) {
         this.shard = store.shard();
         this.term = term;

@@ -12,15 +12,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FormerNamesTest {
     private static final int KEYS = 50_000;
 
-    /** The keys need 63 filters, or 127 exact pages. */
+    /** The keys need 127 pages. */
     @ParameterizedTest
-    @CsvSource({"1000, 0, false", "31, 50, false", "1, 50000, false", "1000, 0, true", "31, 50, true", "1, 50000, true"
-    })
-    void aCopyMissesNoKeyHoweverFewPagesItMayHave(int mostPages, int mostClaimedWrongly, boolean exact) {
+    @CsvSource({"1000, 0", "31, 50", "1, 50000"})
+    void aCopyMissesNoKeyHoweverFewPagesItMayHave(int mostPages, int mostClaimedWrongly) {
         var names = new FormerNames();
         keys(1).forEach(key -> {
             if (names.pages() < mostPages) {
-                names.pageWantedFor(0, key, exact).ifPresent(names::set);
+                names.pageWantedFor(0, key).ifPresent(names::set);
             }
             names.add(key);
         });
@@ -40,7 +39,7 @@ class FormerNamesTest {
         keys(1).limit(3200).forEach(names::add);
         long claimed = keys(2).filter(names::mayContain).count();
         keys(1).forEach(key -> {
-            names.pageWantedFor(0, key, true).ifPresent(names::set);
+            names.pageWantedFor(0, key).ifPresent(names::set);
             names.add(key);
         });
 

@@ -123,6 +123,10 @@ class StoredFormatsTest {
                         Stream.of(
                                 new Effect.Await(
                                         1, 0, 2, 9, new Effect.Terms(5, 0, null, new Bearer(Long.MAX_VALUE, 7))),
+                                new Effect.Await(1, 0, 10, 10, new Effect.Terms(5, 0, null, null, true, false)),
+                                new Effect.Await(
+                                        1, 0, 11, 11, new Effect.Terms(5, 0, null, new Bearer(1, 7), true, true)),
+                                new Effect.SaveForSuccessor(List.of("out")),
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingTakes(1),
                                 new Effect.Note(1, 0, Effect.Note.AWAITED, 0),

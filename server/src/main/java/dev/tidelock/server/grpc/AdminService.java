@@ -12,7 +12,6 @@ import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.server.admin.AdminApi;
 import dev.tidelock.server.admin.TraceFeed;
 import dev.tidelock.server.api.ApiException;
-import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.security.AccessGrant;
 import dev.tidelock.server.security.Authenticator;
@@ -33,10 +32,6 @@ import org.apache.commons.lang3.StringUtils;
 /** {@code Admin} over gRPC. As its own interceptor, it checks the token before any request is read. */
 final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
     private static final Context.Key<AccessGrant> PASS = Context.key("pass");
-    private static final Context.Key<String> AGENT = Context.key("agent");
-    private static final Metadata.Key<String> USER_AGENT =
-            Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
-
     // A description travels percent-encoded in a header, and clients accept 8 KiB of headers.
     private static final int MESSAGE_LENGTH = 2000;
 
@@ -67,11 +62,7 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         try {
             AccessGrant accessGrant = authenticator.admit(headers.get(GrpcServer.AUTHORIZATION));
-            return Contexts.interceptCall(
-                    Context.current().withValues(PASS, accessGrant, AGENT, String.valueOf(headers.get(USER_AGENT))),
-                    call,
-                    headers,
-                    next);
+            return Contexts.interceptCall(Context.current().withValue(PASS, accessGrant), call, headers, next);
         } catch (ApiException e) {
             call.close(status(e), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -80,13 +71,6 @@ final class AdminService implements AdminGrpc.AsyncService, ServerInterceptor {
 
     @Override
     public void call(AdminRequest request, StreamObserver<AdminReply> replies) {
-        if (request.getId().isEmpty() && AGENT.get().startsWith("grpc-java")) {
-            // The commands before 0.3.0 send no id, and would fail at each field that has been added to a reply since.
-            replies.onError(Failure.BAD_REQUEST
-                    .status("the client is too old, as its call has no id: use the servers' release")
-                    .asException());
-            return;
-        }
         // With a handler set, a reply to a cancelled call is dropped instead of thrown.
         ((ServerCallStreamObserver<AdminReply>) replies).setOnCancelHandler(() -> {});
         ConnectionStreams.Seat seat = CallWatch.current().seat();

@@ -13,7 +13,6 @@ import dev.tidelock.server.api.Liveness;
 import dev.tidelock.server.api.Network;
 import dev.tidelock.server.metrics.Metrics;
 import dev.tidelock.server.ports.Batch;
-import dev.tidelock.server.ports.Handshake;
 import dev.tidelock.server.ports.PortClient;
 import dev.tidelock.server.ports.PortResponse;
 import dev.tidelock.server.ports.Ports;
@@ -121,9 +120,6 @@ final class PortStream extends ServerCall.Listener<Request> {
             } else if (request.hasOpen()) {
                 throw Failure.BAD_REQUEST.because("only the first request of a stream may have `open`");
             } else if (session != null) {
-                if (!checkedIn) {
-                    Handshake.checkFirstRequest(client.open(), request);
-                }
                 serve(session, backpressure.check(request, client));
             } else if (relay != null) {
                 noteMissed(relay.leader.address());
@@ -345,12 +341,10 @@ final class PortStream extends ServerCall.Listener<Request> {
         if (session == null) {
             return;
         }
-        if (!closedByClient || !liveness.isLive()) {
-            session.detach();
-        } else if (reconnects && !revoked) {
-            session.closeInDoubt();
-        } else {
+        if (closedByClient && liveness.isLive()) {
             session.close();
+        } else {
+            session.detach();
         }
     }
 }

@@ -117,7 +117,7 @@ final class PortBody {
                 UnsafeByteOperations.unsafeWrap(requireString(parser, name).getBinaryValue());
             case "port", "client" -> name(parser, name, body);
             case "generation" -> generation(parser);
-            case "peek", "confirm" -> requireBoolean(parser, name);
+            case "peek", "stay", "confirm" -> requireBoolean(parser, name);
             default -> wholeNumber(parser, name);
         };
     }

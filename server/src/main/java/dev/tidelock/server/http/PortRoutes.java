@@ -1,5 +1,6 @@
 package dev.tidelock.server.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import dev.tidelock.client.proto.NotCompleted;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP methods of a port. Each is translated to a request of the gRPC protocol, and its response back. */
 final class PortRoutes {
@@ -46,8 +48,8 @@ final class PortRoutes {
     private static final SecureRandom GENERATIONS = new SecureRandom();
 
     private static final Map<String, Method> METHODS = Map.of(
-            "put", new Method(Call::put, "seq", "done", "value", "valueBase64", "values"),
-            "take", new Method(Call::take, "seq", "done", "count", "confirm"),
+            "put", new Method(Call::put, "seq", "done", "value", "valueBase64", "values", "stay"),
+            "take", new Method(Call::take, "seq", "done", "count", "stay", "confirm"),
             "done", new Method(Call::done, "done"),
             "resume", new Method(Call::resume, "after", "peek"),
             "forget", new Method(Call::forget));
@@ -64,7 +66,15 @@ final class PortRoutes {
         }
     }
 
-    record Resumed(String operation, String generation, long nextSeq, long done, List<Kept> kept) {}
+    /** @param savedThrough null if the port's leader is of a release that gives no receipts */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Resumed(
+            String operation,
+            String generation,
+            long nextSeq,
+            long done,
+            @Nullable Long savedThrough,
+            List<Kept> kept) {}
 
     record Kept(long seq, @JsonUnwrapped Outcome outcome) {}
 
@@ -198,6 +208,7 @@ final class PortRoutes {
             return Open.newBuilder()
                     .setPort(body.text("port"))
                     .setClient(body.text("client"))
+                    .setStay(body.flag("stay"))
                     .setConfirm(body.flag("confirm"));
         }
 
@@ -252,7 +263,9 @@ final class PortRoutes {
                     .map(entry -> new Kept(entry.getKey(), entry.getValue()))
                     .toList();
             String operation = opened.getIsPutPort() ? "put" : "take";
-            return Reply.json(200, new Resumed(operation, generation, opened.getNextSeq(), opened.getDone(), outcomes));
+            Long saved = opened.hasSavedThrough() ? opened.getSavedThrough() : null;
+            return Reply.json(
+                    200, new Resumed(operation, generation, opened.getNextSeq(), opened.getDone(), saved, outcomes));
         }
     }
 }

@@ -35,9 +35,6 @@ final class Answers implements Caller {
     /** What {@code opened} says of the cluster. */
     private final Opened venue;
 
-    /** See {@link Handshake#mask}. */
-    private final long mask;
-
     private final Consumer<PortResponse> sink;
     private final BooleanSupplier congested;
     private final BooleanSupplier crowded;
@@ -60,6 +57,8 @@ final class Answers implements Caller {
     private long doneAwaited;
     private long generation;
     private boolean savesRequests;
+    private boolean opened;
+    private long savedAtOpening;
     private long generationToFollow;
     private long nextSeqAtErasure;
     private long timedSeq;
@@ -69,7 +68,6 @@ final class Answers implements Caller {
             Leadership leadership,
             Metrics.Outcomes outcomes,
             Opened venue,
-            long mask,
             Consumer<PortResponse> sink,
             BooleanSupplier congested,
             BooleanSupplier crowded) {
@@ -78,7 +76,6 @@ final class Answers implements Caller {
         this.leadership = leadership;
         this.outcomes = outcomes;
         this.venue = venue;
-        this.mask = mask;
         this.sink = sink;
     }
 
@@ -107,12 +104,22 @@ final class Answers implements Caller {
 
     @Override
     public void joined(long current) {
-        generation = current ^ mask;
+        generation = current;
     }
 
     @Override
     public void savesRequests() {
         savesRequests = true;
+    }
+
+    @Override
+    public void savedThrough(long seq) {
+        if (opened) {
+            makeRoom(0);
+            rest.setSavedThrough(seq);
+        } else {
+            savedAtOpening = seq;
+        }
     }
 
     @Override
@@ -127,12 +134,14 @@ final class Answers implements Caller {
 
     @Override
     public void opened(Operation operation, long nextSeq, long done) {
+        opened = true;
         urgentResponse(0)
                 .setOpened(venue.toBuilder()
                         .setIsPutPort(operation == Operation.PUT)
                         .setNextSeq(nextSeq)
                         .setDone(done)
                         .setSavesRequests(savesRequests)
+                        .setSavedThrough(Math.max(savedAtOpening, nextSeq - 1))
                         .setGeneration(generation));
     }
 
@@ -158,6 +167,7 @@ final class Answers implements Caller {
     public void unknown(long seq, String reason) {
         outcomes.unknown().inc();
         notCompleted(seq, reason, NotCompleted.newBuilder().setUnknown(reason));
+        rest.setSavedThrough(Math.min(rest.getSavedThrough(), seq - 1));
     }
 
     @Override

@@ -184,7 +184,7 @@ public final class Batch {
             session.recall(request.getRecall().getFirstSeq() + i);
         }
         if (request.getLeave()) {
-            session.unpin();
+            session.leave();
         }
     }
 

@@ -22,6 +22,7 @@ final class ForwardedRequest {
     /** Time after the timeout for the refusal to be saved and come back. Then the answer is "unknown". */
     static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+    private static final int STAY_LEVEL = 3;
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long LONGEST_PAUSE_MILLIS = 100;
 
@@ -115,6 +116,12 @@ final class ForwardedRequest {
     }
 
     private void send(Route route) {
+        if (leaderRequest.client().open().getStay() && ports.level() < STAY_LEVEL) {
+            // An earlier release would obey this server's withdrawal.
+            failed(Failure.BAD_REQUEST.because(
+                    "'stay' needs all servers on release 0.6.0, and then `tidelock upgrade --finish`"));
+            return;
+        }
         Server leader = ports.leader(route.shard());
         if (leader == null) {
             obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach"

@@ -65,7 +65,7 @@ public final class Forwarder {
     /**
      * Carries out a request that begins with {@code open}, following the shard through failovers. Call it on the asker's
      * thread, where the result completes too. Cancelling the result says that the client's connection
-     * has closed, which withdraws the request if this server was {@linkplain Network#liveness live}.
+     * has closed, which withdraws the request if this server was {@linkplain Network#liveness live}, unless it is saved and stays.
      *
      * <p>The result answers each operation. It fails with {@link Failure#UNAVAILABLE} if the outcome is unknown
      * shortly after the timeout, and with any other failure only if the request changed nothing.

@@ -101,14 +101,6 @@ public final class Ports {
         return directory.closedPort(client.connector(), client.port(), client.operation());
     }
 
-    /** Whether an old library may be coming back for its outcomes at this name's earlier port, of the other direction. */
-    boolean hasUnclearDirection(PortClient client, Route route) {
-        Operation other = route.operation() == Operation.PUT ? Operation.TAKE : Operation.PUT;
-        return Handshake.mayHideReconnect(client.open())
-                && client.operation() == null
-                && directory.closedPort(client.connector(), client.port(), other) != null;
-    }
-
     /** For a request that the outcomes of a closed port do not answer. */
     ApiException unserved(PortClient client) {
         return isTurned(client) ? Failure.WRONG_DIRECTION.because(describeMissing(client)) : missing(client);
@@ -224,6 +216,10 @@ public final class Ports {
 
     public Server self() {
         return member.self();
+    }
+
+    int level() {
+        return directory.level();
     }
 
     String clusterId() {

@@ -77,7 +77,6 @@ public final class ShardSession {
                         .setOthersSilent(ports.hearing().isSilent(client))
                         .setWithdrawn(client.open().getWithdraw())
                         .build(),
-                Handshake.mask(client.open(), ports.clusterId()),
                 this::handOver,
                 () -> clientIsBehind || inTransit.get() > MOST_IN_TRANSIT,
                 () -> ports.metrics().openStreams() > CROWD);
@@ -113,15 +112,6 @@ public final class ShardSession {
             thread.execute(() -> deliver(lastResponse(ports.missing(client))));
             return;
         }
-        if (ports.hasUnclearDirection(client, route)) {
-            thread.execute(
-                    () -> deliver(
-                            lastResponse(
-                                    Failure.BAD_REQUEST.because(
-                                            "the client is too old for a port that"
-                                                    + " has changed direction, and the outcomes of its open requests are unknown: use release 0.4.0 or later"))));
-            return;
-        }
         Opening opening = Handshake.opening(client.open(), kind, ports.clusterId());
         Long keeper = route.keeper();
         stopWatchingTerm = leadership.onEnd(() -> thread.execute(this::termEnded));
@@ -133,6 +123,9 @@ public final class ShardSession {
                         : engine.admin()
                                 .openClosed(
                                         keeper, client.port(), route.operation(), client.client(), opening, answers));
+        if (client.open().getStay()) {
+            tell(Session::stay);
+        }
         if (client.open().getConfirm()) {
             tell(Session::confirmRetries);
         }
@@ -217,14 +210,9 @@ public final class ShardSession {
         leadership.submit(port, 0, _ -> leadership.whenRoom(port, () -> thread.execute(action)));
     }
 
-    /** The client has closed its connection, which withdraws its operations. The listener hears nothing more. */
+    /** The client has closed its connection, which withdraws its operations unless they stay. The listener hears nothing more. */
     public void close() {
         end(Session::close);
-    }
-
-    /** See {@link Session#closeInDoubt}. */
-    public void closeInDoubt() {
-        end(Session::closeInDoubt);
     }
 
     /** Ends the session for any other reason, which leaves saved requests waiting. The listener hears nothing more. */

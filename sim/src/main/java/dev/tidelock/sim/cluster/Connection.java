@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,13 @@ final class Connection implements Caller {
     /** The highest done that the client knew to be saved when it connected. */
     final long doneSavedBefore;
 
+    /** Whether no close is to withdraw its requests. */
+    final boolean stays;
+
+    final String name;
+
     private final Client client;
     private final World world;
-    private final String name;
     private final int life;
     private final Leadership leader;
     private final Pipe out;
@@ -54,6 +59,7 @@ final class Connection implements Caller {
     private boolean opened;
     private @Nullable Session session;
     private long generation;
+    private long receipt;
     private boolean closed;
     private long endedNanos = Long.MAX_VALUE;
 
@@ -65,6 +71,7 @@ final class Connection implements Caller {
         this.life = client.life();
         this.leader = leader;
         this.madeNanos = world.clock.nanos();
+        this.stays = new SplittableRandom(madeNanos).nextInt(3) > 0;
         this.out = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         this.in = new Pipe(world.clock, client.random, Clock.MILLISECOND);
         leader.onEnd(() -> hear(() -> client.drop(this, 0)));
@@ -73,6 +80,9 @@ final class Connection implements Caller {
                 world.savedRequestOracle.givenUp(name);
             }
             session = engine.open(World.NAME, client.port.name(), name, opening, this);
+            if (stays) {
+                session.stay();
+            }
         });
     }
 
@@ -158,7 +168,7 @@ final class Connection implements Caller {
                 () -> sendEvenIfDead(open -> {
                     endedNanos = Math.min(endedNanos, world.clock.nanos());
                     if (onPurpose) {
-                        world.savedRequestOracle.givenUp(this);
+                        world.savedRequestOracle.closed(this);
                         open.close();
                     } else {
                         open.detach();
@@ -173,12 +183,25 @@ final class Connection implements Caller {
                 .filter(sent -> world.clock.nanos() - sent.nanos() < ANSWER_NANOS)
                 .forEach(sent -> conflicts.remove(sent.seq()));
         checkState(conflicts.isEmpty(), "%s repeated %s with another value, and was not rejected", name, conflicts);
+        for (Call call : calls.values()) {
+            checkState(
+                    call.seq() <= receipt || !world.savedRequestOracle.owesReceipt(this, call, ANSWER_NANOS),
+                    "%s has had no receipt for %s",
+                    name,
+                    call.seq());
+        }
         world.history.addAll(calls.values());
     }
 
     @Override
     public void joined(long current) {
         generation = current;
+    }
+
+    @Override
+    public void savedThrough(long seq) {
+        world.savedRequestOracle.receipted(client.port.name(), name, seq);
+        receipt = opened ? seq : 0;
     }
 
     @Override
@@ -206,6 +229,7 @@ final class Connection implements Caller {
 
     @Override
     public void unknown(long seq, String reason) {
+        receipt = Math.min(receipt, seq - 1);
         hear(() -> {
             record(seq, Outcome.UNKNOWN, null, null);
             client.unknown(this, seq);

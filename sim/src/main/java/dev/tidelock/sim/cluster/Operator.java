@@ -165,12 +165,23 @@ final class Operator {
         Order<List<Stock>> count = (admin, part, answer) -> admin.count(part.deployment(), answer);
         order(plan, count, counts -> {
             Plan next = scenario.placeAgain(deployment() + 1, random);
-            if (keepsEverything(next, counts.stream().flatMap(List::stream).toList())) {
-                send(plan, next, Portion.STOCK, counts, new TreeMap<>(), () -> switchOver(next));
-            } else {
-                thaw();
-            }
+            beginSaving(next, () -> {
+                if (keepsEverything(next, counts.stream().flatMap(List::stream).toList())) {
+                    send(plan, next, Portion.STOCK, counts, new TreeMap<>(), () -> switchOver(next));
+                } else {
+                    thaw();
+                }
+            });
         });
+    }
+
+    private void beginSaving(Plan next, Runnable then) {
+        Order<Boolean> save = (admin, part, saved) -> {
+            if (admin.beginSavingAt(part.deployment(), savingPorts(next))) {
+                admin.pause(part.deployment(), () -> saved.accept(true));
+            }
+        };
+        order(plan, save, _ -> then.run());
     }
 
     /** Gathers the pieces for one new part after the other, and then installs them. */

@@ -12,18 +12,21 @@ import dev.tidelock.verify.Call;
 import dev.tidelock.verify.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches requests at the ports that save them. From the first commit after it arrived, a request must be in the log
  * until it is settled, or its client has given a cause to withdraw it. It also notes how long each was sure to wait, so
- * that the history checker can hold a lossy or a priority to exactly that.
+ * that the history checker can hold a lossy or a priority to exactly that. A close is no cause if the request was to stay.
+ * A receipt must be true as it leaves, and from then on no gap may open before its requests unless their client makes one.
  */
 final class SavedRequestOracle {
     private static final long LEASE_NANOS = 10_000 * Clock.MILLISECOND;
@@ -35,9 +38,11 @@ final class SavedRequestOracle {
         final Connection connection;
         final long deadlineNanos;
         final Call call;
+        final long arrivedNanos;
         boolean givenUp;
 
-        Ask(Connection connection, Call call, long deadlineNanos) {
+        Ask(Connection connection, Call call, long arrivedNanos, long deadlineNanos) {
+            this.arrivedNanos = arrivedNanos;
             this.call = call;
             this.connection = connection;
             this.deadlineNanos = deadlineNanos;
@@ -60,6 +65,9 @@ final class SavedRequestOracle {
         @Nullable
         Long sinceNanos;
 
+        boolean stays;
+        boolean hasReceipt;
+
         Watch(String port, Call call) {
             this.port = port;
             this.call = call;
@@ -68,6 +76,7 @@ final class SavedRequestOracle {
         void count(Ask ask, long nowNanos) {
             asks.subList(0, asks.indexOf(ask)).clear();
             call = ask.call;
+            stays |= ask.connection.stays;
             sinceNanos = requireNonNullElse(sinceNanos, nowNanos);
         }
     }
@@ -75,6 +84,9 @@ final class SavedRequestOracle {
     private final World world;
     private final Map<Key, Watch> open = new LinkedHashMap<>();
     private final Map<Key, Call> served = new LinkedHashMap<>();
+
+    /** When each client last did what may withdraw a request. */
+    private final Map<String, Long> withdrewNanos = new HashMap<>();
 
     SavedRequestOracle(World world) {
         this.world = world;
@@ -87,8 +99,9 @@ final class SavedRequestOracle {
             return () -> {};
         }
         Watch watch = open.computeIfAbsent(key, _ -> new Watch(port, call));
+        long nowNanos = world.clock.nanos();
         Ask ask = new Ask(
-                connection, call, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : world.clock.nanos() + timeoutNanos);
+                connection, call, nowNanos, timeoutNanos == Session.NO_TIMEOUT ? Call.NEVER : nowNanos + timeoutNanos);
         watch.asks.add(ask);
         return () -> {
             review();
@@ -99,13 +112,71 @@ final class SavedRequestOracle {
         };
     }
 
-    /** A leader has heard a close or a cancel on the connection. */
+    /** A leader has heard a cancel on the connection. */
     void givenUp(Connection connection) {
+        noteWithdrawal(connection.name);
         open.values().forEach(watch -> giveUp(watch, ask -> ask.connection == connection));
+    }
+
+    /** A leader has heard that the connection has closed. */
+    void closed(Connection connection) {
+        if (!connection.stays) {
+            noteWithdrawal(connection.name);
+        }
+        for (Watch watch : open.values()) {
+            boolean spared = (connection.stays || watch.stays) && world.savesRequestsAt(watch.port);
+            if (spared && watch.asks.stream().anyMatch(ask -> ask.connection == connection)) {
+                world.count("saved request stays through a close");
+            }
+            giveUp(watch, ask -> ask.connection == connection && !spared);
+        }
+    }
+
+    /** A receipt is leaving a leader. */
+    void receipted(String port, String client, long lastSeq) {
+        open.forEach((key, watch) -> {
+            if (key.client.equals(client) && key.seq <= lastSeq && world.savesRequestsAt(port) && counts(watch)) {
+                checkState(hasNoGapThrough(key, port), "%s has a receipt that the log belies", key);
+                world.count("saved request has its receipt");
+                watch.hasReceipt = true;
+            }
+        });
+    }
+
+    /** Whether the connection's request and all before it have been in the log for so long, and it has asked for each. */
+    boolean owesReceipt(Connection connection, Call call, long forNanos) {
+        long dueNanos = world.clock.nanos() - forNanos;
+        Watch own = open.get(new Key(call.client(), call.seq()));
+        return own != null
+                && unsettledThrough(new Key(call.client(), call.seq()), own.port)
+                        .mapToObj(seq -> open.get(new Key(call.client(), seq)))
+                        .allMatch(watch -> watch != null
+                                && watch.sinceNanos != null
+                                && watch.asks.stream()
+                                        .anyMatch(ask -> ask.connection == connection && ask.arrivedNanos < dueNanos));
+    }
+
+    /** Whether it has to be in the log, and its client has withdrawn nothing since it came. */
+    private boolean counts(Watch watch) {
+        return watch.sinceNanos != null
+                && watch.asks.getFirst().arrivedNanos > withdrewNanos.getOrDefault(watch.call.client(), Long.MIN_VALUE);
+    }
+
+    private boolean hasNoGapThrough(Key key, String port) {
+        Optional<Ledger> ledger = ledger(port, key.client);
+        return ledger.isPresent()
+                && unsettledThrough(key, port).allMatch(seq -> ledger.get().savedTerms(seq) != null);
+    }
+
+    private LongStream unsettledThrough(Key key, String port) {
+        long nextSeq = ledger(port, key.client).map(Ledger::nextSeq).orElse(1L);
+        return LongStream.rangeClosed(nextSeq, key.seq)
+                .filter(seq -> world.auditor.settlement(key.client, seq) == null);
     }
 
     /** A leader has heard that the client has restarted, or is to be forgotten. */
     void givenUp(String client) {
+        noteWithdrawal(client);
         open.forEach((key, watch) -> giveUp(watch, _ -> key.client.equals(client)));
     }
 
@@ -143,11 +214,19 @@ final class SavedRequestOracle {
         watch.asks.stream().filter(meant).forEach(ask -> ask.givenUp = true);
     }
 
+    /** The client has given a cause to withdraw something, which may leave its other requests behind a gap. */
+    private void noteWithdrawal(String client) {
+        withdrewNanos.put(client, world.clock.nanos());
+        open.forEach((key, watch) -> watch.hasReceipt &= !key.client.equals(client));
+    }
+
     private boolean isOver(Key key, Watch watch) {
         for (int index = watch.asks.size() - 1; index >= 0; index--) {
             if (watch.asks.get(index).mayHaveEnded(world.clock.nanos())) {
                 watch.asks.subList(0, index + 1).clear();
                 watch.sinceNanos = null;
+                watch.stays = false;
+                watch.hasReceipt = false;
                 break;
             }
         }
@@ -157,6 +236,10 @@ final class SavedRequestOracle {
                 checkState(
                         !world.savesRequestsAt(watch.port) || isSaved(key, watch.port, watch.call),
                         "%s is not in the log, though nothing has withdrawn it",
+                        key);
+                checkState(
+                        !watch.hasReceipt || !world.savesRequestsAt(watch.port) || hasNoGapThrough(key, watch.port),
+                        "%s has its receipt, and is behind a gap",
                         key);
             } else if (settlement.refusal() == null) {
                 noteServed(key, watch.call, watch.sinceNanos, settlement);

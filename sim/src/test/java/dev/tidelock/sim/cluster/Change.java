@@ -76,6 +76,11 @@ final class Change {
                         () -> before.parts().stream()
                                 .flatMap(part -> admin(part).report().stream())
                                 .allMatch(PartReport::drained));
+                for (Part part : before.parts()) {
+                    cluster.runUntil(
+                            ANSWER_MILLIS,
+                            () -> admin(part).beginSavingAt(part.deployment(), Operator.savingPorts(after)));
+                }
                 cluster.run(5);
             }
             case STOCK -> send(Portion.STOCK, true);

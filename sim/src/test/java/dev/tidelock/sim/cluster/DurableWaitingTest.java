@@ -3,7 +3,6 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.engine.Session.NO_TIMEOUT;
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.Limits;
 import dev.tidelock.engine.Opening;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,33 +120,14 @@ class DurableWaitingTest {
         assertThat(sharer.hears()).containsExactly("1 completed");
     }
 
-    @ParameterizedTest
-    @CsvSource({"out=0, true", "out=1, true", "out=0, false", "out=1, false"})
-    void aStreamWhoseConnectionWasClosedHasASecondToReturn(String placement, boolean returns) {
-        cluster = new Lockstep(TAP, "in=0 " + placement);
-        takeOne(NO_TIMEOUT).session.closeInDoubt();
-        cluster.run(900);
-        Service writer = cluster.open("in");
-        writer.session.put(1, item(1), 0);
-        assertThat(writer.hears()).isEmpty();
-        cluster.run(returns ? 0 : 200);
-        Service reader = cluster.open("out", "reader");
-        reader.take();
-        reader.session.checkIn();
-
-        assertThat(writer.hears()).containsExactly("1 completed");
-        assertThat(reader.taken).hasSize(returns ? 1 : 0);
-    }
-
     @Test
     void norThoseThatASharerHasYetToRepeatAfterAFailover() {
         assertThatASharerKeepsItsTake(2);
     }
 
-    /** Expected to fail, as the README's known issues say. */
     @Test
-    void norIfAnEarlierReleaseSavedThemWithoutTheirOwner() {
-        assertThatThrownBy(() -> assertThatASharerKeepsItsTake(0)).isInstanceOf(AssertionError.class);
+    void norIfTheyWereSavedWithoutTheirOwner() {
+        assertThatASharerKeepsItsTake(0);
     }
 
     private void assertThatASharerKeepsItsTake(long owner) {
@@ -163,20 +142,8 @@ class DurableWaitingTest {
         assertThat(ownedBy(2, Opening.Kind.STREAM).hears()).containsExactly("opened at 2 after done 0");
     }
 
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void aLibraryThatHasDiedHoldsNoStep() {
-        takeOne(NO_TIMEOUT).session.closeInDoubt();
-        Service writer = cluster.open("in");
-        writer.put(item(1));
-        cluster.run(500);
-        assertThatThrownBy(() -> assertThat(writer.completions()).isOne()).isInstanceOf(AssertionError.class);
-        cluster.run(550);
-        assertThat(writer.completions()).isOne();
-    }
-
     private Service ownedBy(long owner, Opening.Kind kind) {
-        var opening = new Opening(kind, false, Opening.FIRST_GENERATION, Opening.ANY_GENERATION, 0, owner);
+        var opening = new Opening(kind, false, Opening.FIRST_GENERATION, Opening.ANY_GENERATION, owner);
         return new Service(cluster, "out", "reader", opening);
     }
 
@@ -299,37 +266,6 @@ class DurableWaitingTest {
         reader.session.take(2, 100 * SECOND);
         strike(Mishap.FAILOVER, "out", reader);
         assertThat(takeWaits()).isFalse();
-    }
-
-    @Test
-    void oneInThoseOfAClientThatIsThereHoldsThemForTwoSeconds() {
-        cluster.open("out", "reader").session.take(2, 100 * SECOND);
-        cluster.run(2000);
-        assertThat(takeWaits()).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1900, 5000})
-    void aGapHasItsTwoSecondsThoughAnotherStaysOpen(int laterMillis) {
-        cluster.open("out", "stuck").session.take(2, 100 * SECOND);
-        cluster.run(laterMillis);
-        Service reader = cluster.open("out", "reader");
-        reader.session.take(2, NO_TIMEOUT);
-        cluster.open("in").put(item(1));
-        cluster.run(1900);
-        reader.take();
-        assertThat(reader.hears()).containsExactly("1 completed");
-    }
-
-    @Test
-    void gapsThatOverlapHoldAStepForFourSecondsInAll() {
-        Service writer = cluster.open("in");
-        writer.put(item(1));
-        for (int reader = 0; reader < 41; reader++) {
-            cluster.open("out", "reader" + reader).session.take(2, 100 * SECOND);
-            cluster.run(100);
-        }
-        assertThat(writer.completions()).isOne();
     }
 
     @Test

@@ -2,81 +2,67 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidelock.engine.Bearer;
+import com.google.common.hash.Hashing;
 import dev.tidelock.engine.Session;
 import dev.tidelock.engine.store.Effect;
 import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Saved takes behind a lossy at level 1, where leaders of release 0.4.0 may come between. */
+/** Saved takes behind a lossy as level 1 stored them, with one token for all in a note. */
 class LatestTokenTest {
     private static final long TOKEN = 77;
     private static final int OUT = 1;
+    private static final long TIMEOUT_NANOS = 60_000 * Clock.MILLISECOND;
 
     private final Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", "in=0 out=0");
 
     @ParameterizedTest
-    @CsvSource({"1, 6, true", "1, 6, false", "2, 5, true", "2, 5, false"})
-    void aTakeThatAnOldLeaderSavedOutlivesAFormerToken(long lastSeq, long ticket, boolean revoked) {
-        save(1, 5);
-        var terms = new Effect.Terms(60_000 * Clock.MILLISECOND, ticket, null, null);
-        cluster.electAfter(0, new Effect.Select(1), new Effect.Await(OUT, 0, 1, lastSeq, terms));
-        cluster.host(0).machine.revokedToken = revoked ? TOKEN : 0;
+    @CsvSource({"1, 6", "2, 5"})
+    void aTakeThatTheNoteWasNotWrittenForOutlivesItsToken(long lastSeq, long ticket) {
+        store(lastSeq, ticket, digest(1, 5));
+        cluster.host(0).machine.revokedToken = TOKEN;
         cluster.run(15_000);
+
         put(1);
+
         assertThat(repeat(1)).containsExactly(item(1));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRevokedTakeEndsThoughAnEarlierOneWasServed(boolean afterFailover) throws IOException {
-        save(1, 5);
-        save(2, 6);
-        if (afterFailover) {
-            cluster.elect(0);
-        }
+    void aRevokedTakeEndsThoughAnEarlierOneWasServed(boolean afterRestart) throws IOException {
+        store(2, 5, digest(2, 5));
         put(1);
-        cluster.restart(0);
+        if (afterRestart) {
+            cluster.restart(0);
+        }
         cluster.host(0).machine.revokedToken = TOKEN;
+        cluster.run(250);
+
         assertThat(put(2).completions()).isOne();
         assertThat(repeat(2)).isEmpty();
     }
 
-    @Test
-    void aStreamThatMayHaveChangedItsTokenIsAwaited() {
-        assertThat(streamReturnsAfter(9000)).containsExactly(item(1));
-    }
-
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void howeverLongItNeeds() {
-        List<Value> taken = streamReturnsAfter(11_000);
-        assertThatThrownBy(() -> assertThat(taken).containsExactly(item(1))).isInstanceOf(AssertionError.class);
-    }
-
-    private List<Value> streamReturnsAfter(int millis) {
-        save(1, 0);
-        cluster.elect(0);
-        cluster.host(0).machine.revokedToken = TOKEN;
-        put(1);
-        cluster.run(millis);
-        return repeat(1);
-    }
-
-    private void save(long seq, long ticket) {
-        cluster.host(0).machine.level = 1;
-        Session reader = cluster.open("out").session;
-        reader.identify(ticket);
-        reader.authorize(new Bearer(TOKEN, cluster.millis() + 3000));
-        reader.take(seq, 60_000 * Clock.MILLISECOND);
+    private void store(long lastSeq, long ticket, long digest) {
+        cluster.open("out").take();
         cluster.run(5);
+        cluster.electAfter(
+                0,
+                new Effect.Select(1),
+                new Effect.Await(OUT, 0, 1, lastSeq, new Effect.Terms(TIMEOUT_NANOS, ticket, null, null)),
+                new Effect.Note(OUT, 0, Effect.Note.TOKEN, TOKEN),
+                new Effect.Note(OUT, 0, Effect.Note.TOKEN_EXPIRY, Long.MAX_VALUE),
+                new Effect.Note(OUT, 0, Effect.Note.TOKEN_REQUESTS, digest));
+    }
+
+    private static long digest(long lastSeq, long ticket) {
+        var hasher = Hashing.murmur3_128().newHasher().putLong(lastSeq).putLong(ticket);
+        return (hasher.putLong(TIMEOUT_NANOS).hash().asLong() >>> 1) | 1;
     }
 
     private Service put(int number) {
@@ -89,7 +75,6 @@ class LatestTokenTest {
     private List<Value> repeat(long seq) {
         Service back = cluster.open("out");
         back.session.take(seq, Session.NO_TIMEOUT);
-        back.session.checkIn();
         cluster.run(200);
         return back.taken;
     }

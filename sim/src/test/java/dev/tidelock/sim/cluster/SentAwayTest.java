@@ -18,10 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A reader behind a lossy that is redirected, or whose token ends. */
 class SentAwayTest {
     private static final String TAP = "(in, out) { lossy(in, out) }";
-    private static final String WIRE = "(in, out) { sync(in, out) }";
     private static final long TOKEN = 77;
 
-    private Lockstep cluster = new Lockstep(TAP, "in=0 out=0");
+    private final Lockstep cluster = new Lockstep(TAP, "in=0 out=0");
 
     enum Upkeep {
         CHANGE,
@@ -31,13 +30,6 @@ class SentAwayTest {
         OPENING_IN_HANDOVER,
         RETURN_IN_SECOND_HANDOVER,
         FAILOVER_WHILE_PARKED
-    }
-
-    enum Erasure {
-        RESET_AND_FAILOVER,
-        RESET_AND_RESTART,
-        RESET_AND_CHANGE,
-        FAILOVER_AS_LOSSY_IS_ADDED
     }
 
     enum Parting {
@@ -77,63 +69,6 @@ class SentAwayTest {
         writer.session.put(1, item(1), 0);
         cluster.run(100);
         assertThatATakeGetsTheItem();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aReaderHasASecondToRepeatAnErasedTake(Erasure erasure) throws IOException {
-        erase(erasure);
-        Service writer = cluster.open("in");
-        writer.session.put(1, item(1), 0);
-        cluster.run(100);
-        assertThat(writer.hears()).doesNotContain("1 refused", "1 completed");
-        put();
-        cluster.run(500);
-        assertThatATakeGetsTheItem();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void onceThatSecondIsOverNoLeaderWaitsAgain(Erasure erasure) throws IOException {
-        erase(erasure);
-        cluster.run(1050);
-        cluster.elect(cluster.shardOf("out"));
-        assertThat(put().hears()).containsExactly("1 completed");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNewLossyWaitsForNobodyUnlessTheOldLeaderWasNew(boolean failedOverEarlier) {
-        cluster = new Lockstep(WIRE, "in=0 out=0");
-        if (failedOverEarlier) {
-            cluster.elect(0);
-            cluster.run(1050);
-        }
-        cluster.change(TAP, "in=1 out=1").finish();
-        assertThat(put().hears()).containsExactly("1 completed");
-    }
-
-    private void erase(Erasure erasure) throws IOException {
-        if (erasure == Erasure.FAILOVER_AS_LOSSY_IS_ADDED) {
-            cluster = new Lockstep(WIRE, "in=0 out=0");
-        }
-        Service reader = stream();
-        reader.take();
-        cluster.run(5);
-        if (erasure != Erasure.FAILOVER_AS_LOSSY_IS_ADDED) {
-            reader.session.closeInDoubt();
-            cluster.run(5);
-        }
-        switch (erasure) {
-            case RESET_AND_FAILOVER -> cluster.elect(0);
-            case RESET_AND_RESTART -> cluster.restart(0);
-            case RESET_AND_CHANGE -> cluster.change(TAP, "in=1 out=1").finish();
-            case FAILOVER_AS_LOSSY_IS_ADDED -> {
-                Change change = cluster.change(TAP, "in=1 out=1").through(Change.Step.STOCK);
-                cluster.elect(0);
-                change.finish();
-            }
-        }
     }
 
     @Test
@@ -260,6 +195,7 @@ class SentAwayTest {
     @ValueSource(strings = {"reset", "late reset", "two resets", "expiry", "expiry amid the repeats"})
     void aStreamIsBackOnlyWithTheLastOfItsRepeats(String cause) {
         Service reader = stream();
+        reader.session.stay();
         reader.session.authorize(new Bearer(TOKEN, cluster.millis() + (cause.equals("expiry") ? 100 : 1000)));
         reader.takeAll(2);
         reader.session.checkIn();
@@ -267,15 +203,15 @@ class SentAwayTest {
         if (cause.startsWith("expiry")) {
             reader.session.detach();
         } else if (!cause.equals("late reset")) {
-            reader.session.closeInDoubt();
+            reader.session.close();
         }
         cluster.run(500);
         Service back = reconnectWithOneTake();
         if (cause.equals("late reset")) {
-            reader.session.closeInDoubt();
+            reader.session.close();
         }
         if (cause.equals("two resets")) {
-            back.session.closeInDoubt();
+            back.session.close();
             back = reconnectWithOneTake();
         }
         cluster.run(3000);
@@ -291,6 +227,7 @@ class SentAwayTest {
     private Service reconnectWithOneTake() {
         Service back = new Service(cluster, "out", "out-client", new Opening(false, Opening.FIRST_GENERATION));
         back.session.beginStream();
+        back.session.stay();
         back.take();
         back.session.checkIn();
         return back;

@@ -20,6 +20,7 @@ final class Service implements Caller {
     boolean repeatsTakes;
     long generation;
     long erasedAt;
+    long receipt;
 
     private final Lockstep cluster;
     private final List<Long> completedMillis = new ArrayList<>();
@@ -152,6 +153,11 @@ final class Service implements Caller {
     }
 
     @Override
+    public void savedThrough(long seq) {
+        receipt = seq;
+    }
+
+    @Override
     public void erased(long nextSeq) {
         erasedAt = nextSeq;
     }
@@ -185,6 +191,7 @@ final class Service implements Caller {
     @Override
     public void unknown(long seq, String reason) {
         heard.add(seq + " unknown");
+        receipt = Math.min(receipt, seq - 1);
         if (repeatsTakes) {
             session.take(seq, Session.NO_TIMEOUT);
         }

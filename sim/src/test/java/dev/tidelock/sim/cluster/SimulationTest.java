@@ -34,7 +34,9 @@ class SimulationTest {
                         "redeploy",
                         "replaced client is kept out",
                         "request is parked",
+                        "saved request has its receipt",
                         "saved request is served",
+                        "saved request stays through a close",
                         "thaw")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     }

@@ -52,6 +52,7 @@ record Replacement(
         Layout old = change.old();
         // Once it is being filled, the connector would stand still for as long as a new shard has no leader.
         capacity.requireShards(change.next());
+        beginSaving(change);
         List<Found> stocks = standstill.reach(old, "");
         Definition after = row.definition(change.next());
         var inheritance = new Inheritance(stocks, old, row.oldDefinition(change, after), after);
@@ -70,6 +71,20 @@ record Replacement(
         capacity.reserve(after, new Consignments(heirs, stocks, after), old);
         return row.endedBy(
                 new Filling(old, change.next().withLineage(inheritance.lineage()), heirs), orders.countSteps(old));
+    }
+
+    /** Otherwise a failover could erase a request during the change, and a new lossy or priority then pass it over. */
+    private void beginSaving(Freezing change) {
+        Set<String> saving = savingPorts(ports(change.next()));
+        if (row.level() >= Levels.TYPED
+                && !saving.isEmpty()
+                && !savingPorts(ports(change.old())).containsAll(saving)) {
+            orders.give(change.old(), Orders.BEGIN_SAVING, target -> new Orders.BeginSaving(target, saving));
+        }
+    }
+
+    private static Set<String> savingPorts(List<PartPorts> parts) {
+        return parts.stream().flatMap(part -> part.saving().stream()).collect(Collectors.toSet());
     }
 
     private State fill(Filling change) {
@@ -134,8 +149,6 @@ record Replacement(
     }
 
     private Consignments closePorts(Layout old, List<PartPorts> after) {
-        Set<String> saving =
-                after.stream().flatMap(part -> part.saving().stream()).collect(Collectors.toSet());
-        return new Consignments(orders.freeze(old, old.portShards(), saving), after);
+        return new Consignments(orders.freeze(old, old.portShards(), savingPorts(after)), after);
     }
 }

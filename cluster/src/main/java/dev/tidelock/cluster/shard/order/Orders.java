@@ -60,6 +60,9 @@ public final class Orders {
      */
     public record Freeze(Target target, @Nullable Set<String> savingPorts) {}
 
+    /** Pauses a part for a successor that saves requests at more ports. See {@link Admin#beginSavingAt}. */
+    public record BeginSaving(Target target, Set<String> ports) {}
+
     /** How far a part that is told to pause had got. */
     public enum Drain {
         DRAINED,
@@ -143,6 +146,9 @@ public final class Orders {
     public static final Method<Copying, Integer> AWAIT_CHUNKS =
             new Method<>("await-chunks", Copying.class, Integer.class);
 
+    public static final Method<BeginSaving, Boolean> BEGIN_SAVING =
+            new Method<>("beginSaving", BeginSaving.class, Boolean.class);
+
     public static final Method<SaveAt, Boolean> SAVE_AT = new Method<>("saveAt", SaveAt.class, Boolean.class);
 
     private static final Duration CHUNKS_PATIENCE = Duration.ofSeconds(2);
@@ -163,6 +169,7 @@ public final class Orders {
         calls.serve(LOOK, this::look);
         calls.serve(AWAIT_CHUNKS, this::awaitChunks);
         calls.serve(PAUSE, this::pause);
+        calls.serve(BEGIN_SAVING, this::beginSaving);
         calls.serve(FREEZE, this::freeze);
         calls.serve(
                 THAW,
@@ -213,6 +220,19 @@ public final class Orders {
                     .orElse(Drain.LOST);
             admin.pause(deployment, () -> done.complete(drain));
         });
+    }
+
+    private boolean beginSaving(BeginSaving order) {
+        long deployment = order.target().deployment();
+        boolean allSaved = false;
+        while (!allSaved) {
+            allSaved = obey(order.target(), (admin, done) -> {
+                admin.pause(deployment, () -> {});
+                boolean all = admin.beginSavingAt(deployment, order.ports());
+                admin.pause(deployment, () -> done.complete(all));
+            });
+        }
+        return true;
     }
 
     private Exports.Stocks freeze(Freeze order) {
