@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""No step relies on the absence of a library's requests for a second after a proxy has closed its connection, and a
-`prioritymerger` passes no saved high put (docs/promises.md, Waiting).
+"""A named writer's saved puts stay when a proxy closes its connection, and a `prioritymerger` passes no saved high put
+(docs/promises.md, Waiting).
 
 A writer behind a proxy has 12 high puts of 100 kB saved, and 12 low puts are saved too. The proxy ends the connection,
 and the writer is back after 0.3 s. Meanwhile a reader asks for 24 items. The high ones must all come first. With
