@@ -191,6 +191,12 @@ public interface Admin {
     /** Lists a fifo's items from that number on, or from its oldest. Returns false if its reading end is not here. */
     boolean page(long deployment, String buffer, long from, int limit, Consumer<Page> saved);
 
+    /** Shows the first item of a buffer's reading end that is here, or a cell's. */
+    void firstItem(long deployment, String holder, Consumer<FirstItem> saved);
+
+    /** Moves that item to the dead letters in one step, if it still has the id that {@link #firstItem} gave. */
+    void setAside(long deployment, String holder, String id, Consumer<FirstItem> saved);
+
     /** What keeps an end from flowing. Ask first at the end's own shard, with {@code shard} set to it. */
     void why(long deployment, int region, int shard, End.Kind kind, String name, Consumer<Explanation> answer);
 

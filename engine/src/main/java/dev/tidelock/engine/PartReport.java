@@ -2,6 +2,7 @@ package dev.tidelock.engine;
 
 import dev.tidelock.model.End;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,22 @@ public record PartReport(
         boolean outOfStep,
         int inDoubt,
         long steps,
-        List<EndReport> ends) {
+        List<EndReport> ends,
+        List<Blockage> blockages) {
+    /** Release 0.5.0 reports no blockages. */
+    public PartReport {
+        blockages = Objects.requireNonNullElse(blockages, List.of());
+    }
+
+    /**
+     * A step has failed on stored items, none of which is shown to be at fault. They stay until an operator acts, or another step takes one.
+     *
+     * @param holders the buffers' reading ends and the cells, which may be on other shards
+     * @param expression empty if the step is too large
+     * @param refusedPut whether the step had a put, which may have been the one at fault
+     */
+    public record Blockage(int region, List<String> holders, String expression, String error, boolean refusedPut) {}
+
     /** Whether it holds no item and meets no limit, so that time alone changes nothing in this report. */
     public boolean rests() {
         return ends.stream()

@@ -22,7 +22,7 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
      * @param buffer the end that the item came from
      * @param deployment the one in which the end had that name
      * @param step the one that set it aside, which tells letters with equal items apart
-     * @param number the item's in its buffer. Null below level 2 of the formats
+     * @param number the item's in its buffer. Null for a cell, and in letters of level 1
      */
     public record Cause(
             String buffer,
@@ -51,6 +51,11 @@ public record DeadLetter(Value item, @Nullable Cause cause) {
     /** It stays the same for as long as the letter does. */
     public static String id(Value stored) {
         return HexFormat.of().toHexDigits(stored.fingerprint());
+    }
+
+    /** How the error begins of the letter that an operator has made of the first item with that id. */
+    public static String byOperator(String itemId) {
+        return "an operator set item " + itemId + " aside";
     }
 
     public Value seal() {

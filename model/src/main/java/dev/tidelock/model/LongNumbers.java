@@ -66,6 +66,12 @@ public final class LongNumbers {
         return written == null ? null : written.text();
     }
 
+    /** Whether its double is another number. */
+    public static boolean isRounded(Double number) {
+        Written written = KEPT.get(number);
+        return written != null && written.side() != 0;
+    }
+
     /** False for NaN and the infinities. */
     public static boolean hasValue(Double number) {
         return Double.isFinite(number) || KEPT.containsKey(number);

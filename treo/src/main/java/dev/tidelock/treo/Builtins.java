@@ -2,6 +2,7 @@ package dev.tidelock.treo;
 
 import com.google.common.base.Ascii;
 import dev.tidelock.model.ConnectorLimits;
+import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Times;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Builtins {
             case "prioritymerger" -> new Primitive.PriorityMerger();
             case "xrouter" -> router(instance);
             case "filter" -> new Primitive.Filter(expression(instance, "condition", cel));
+            case "expect" ->
+                new Primitive.Filter(cel.check(
+                        Expectations.condition(expression(instance, "condition", cel)), List.of("value"), use));
             case "transformer" -> new Primitive.Transformer(expression(instance, "expression", cel));
             case "fifo" -> new Primitive.Fifo(places(instance), List.of());
             case "delay" -> new Primitive.Delay(millis(instance, "time", 0), places(instance));

@@ -4,240 +4,236 @@ import com.google.common.collect.Iterables;
 import dev.cel.common.Operator;
 import dev.cel.common.ast.CelExpr;
 import dev.tidelock.automaton.Effort;
-import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a failed evaluation failed on, for {@code Blame}. It descends to the innermost operation that fails although its
- * operands do not. Of two operands, one is at fault if no other value in place of the second would do.
+ * Proves that an expression fails on one item whatever its other items are. It evaluates the parts that read only that item, and takes
+ * all others to be unknown. It may miss a proof, and never finds a false one.
  */
 public final class Diagnosis {
-    /**
-     * An evaluation in an atom that has failed.
-     *
-     * @param origin the first of all the ends that its arguments came from, or none
-     */
-    public record Evaluation(
-            int atom,
-            List<Term> terms,
-            Expression expression,
-            List<Value> arguments,
-            int origin,
-            ExpressionException failure) {}
+    /** The item that an expression fails on, and how. */
+    public record Proof(int item, ExpressionException failure) {}
+
+    /** What is known of a part's result. */
+    private sealed interface Result {}
+
+    private record Known(Object value) implements Result {}
+
+    private record Fails(ExpressionException failure) implements Result {}
+
+    private record Unknown() implements Result {}
 
     static final String INDEX = Operator.INDEX.getFunction();
 
-    /**
-     * What an evaluation failed on.
-     *
-     * @param fields all that the operands at fault are made from
-     * @param missedLookUp whether a key was sought in vain, which a good key may be in a good table
-     * @param misshapen the fields that are themselves the operands at fault, if those have a wrong type or lack a field
-     */
-    public record Finding(Set<Reads.Field> fields, boolean missedLookUp, Set<Reads.Field> misshapen) {
-        Finding(Reads.Field misshapen) {
-            this(Set.of(misshapen), false, Set.of(misshapen));
-        }
-    }
+    private static final Result UNKNOWN = new Unknown();
+    private static final int NO_ITEM = -1;
+
+    /** Besides the operators, the functions of two operands for which {@link #standIns} holds. */
+    private static final Set<String> TEXT_TESTS = Set.of("matches", "contains", "startsWith", "endsWith");
+
+    /** The functions of optional values, which may not evaluate their second operand. */
+    private static final Set<String> LAZY = Set.of("or", "orValue", "_[?_]", "_?._");
 
     private final Expression expression;
+    private final Function<Reads.Field, BitSet> origins;
     private final Effort effort;
+    private final int item;
 
-    /** The macros that the descent has entered, innermost first. */
-    private final List<CelExpr.CelComprehension> loops = new ArrayList<>();
-
-    /** Of the last attempt that failed. */
-    private boolean wasWrongShape;
-
-    private Diagnosis(Expression expression, Effort effort) {
+    private Diagnosis(Expression expression, Function<Reads.Field, BitSet> origins, Effort effort, int item) {
         this.expression = expression;
+        this.origins = origins;
         this.effort = effort;
+        this.item = item;
     }
 
-    /** It costs the failed evaluation once more for each level of the expression. */
-    public static Finding of(Evaluation failed, Effort effort) {
-        String field = failed.failure().field;
-        if (field != null) {
-            return new Finding(new Reads.Field(0, List.of(field)));
-        }
-        Expression probe = failed.expression().probe();
-        Expression expression = probe.text().equals(failed.failure().expression) ? probe : failed.expression();
-        Reads reads = Reads.in(expression);
-        Finding undivided = all(expression.syntax(), reads);
-        if (failed.failure().isTooCostly()) {
-            return undivided;
-        }
-        Diagnosis diagnosis = new Diagnosis(expression, effort);
+    /**
+     * The first of the suspects that is at fault by itself.
+     *
+     * @param origins the items that a field of an argument is made from
+     */
+    public static Optional<Proof> of(
+            Evaluation failed, List<Integer> suspects, Function<Reads.Field, BitSet> origins, Effort effort) {
+        Expression expression = failed.culprit();
         effort.enter();
         try {
-            return expression.bind(
-                    effort,
-                    failed.arguments().toArray(Value[]::new),
-                    bindings -> diagnosis.attempt(expression, bindings) == null
-                            ? diagnosis.descend(expression.syntax(), reads, bindings)
-                            : diagnosis.wrongType(expression.syntax(), reads, bindings));
+            int unreadable = failed.unreadableArgument(effort);
+            BitSet read = madeFrom(
+                    unreadable < 0 ? failed.fields() : Set.of(new Reads.Field(unreadable, List.of())), origins);
+            if (read.cardinality() == 1) {
+                return suspects.stream().filter(read::get).findFirst().map(only -> new Proof(only, failed.failure()));
+            }
+            if (unreadable >= 0 || failed.failure().isTooCostly()) {
+                return Optional.empty();
+            }
+            return expression.bind(effort, failed.arguments().toArray(Value[]::new), bindings -> {
+                if (new Diagnosis(expression, origins, effort, NO_ITEM).judge(bindings) instanceof Fails) {
+                    return Optional.empty();
+                }
+                for (int suspect : suspects) {
+                    if (new Diagnosis(expression, origins, effort, suspect).judge(bindings)
+                            instanceof Fails(var failure)) {
+                        return Optional.of(new Proof(suspect, failure));
+                    }
+                }
+                return Optional.empty();
+            });
         } catch (ExpressionException _) {
-            return diagnosis.unreadable(failed.arguments(), undivided);
+            return Optional.empty();
         } finally {
             effort.leave();
         }
     }
 
-    private Finding unreadable(List<Value> arguments, Finding otherwise) {
-        for (int i = 0; i < arguments.size(); i++) {
-            try {
-                var _ = expression.bind(effort, new Value[] {arguments.get(i)}, Map::size);
-            } catch (ExpressionException _) {
-                return new Finding(new Reads.Field(i, List.of()));
-            }
+    private static BitSet madeFrom(Set<Reads.Field> fields, Function<Reads.Field, BitSet> origins) {
+        BitSet items = new BitSet();
+        fields.stream().map(origins).forEach(items::or);
+        return items;
+    }
+
+    private Result judge(Map<String, Object> bindings) {
+        return judge(expression.syntax(), Reads.in(expression), bindings);
+    }
+
+    private Result judge(CelExpr part, Reads reads, Map<String, Object> bindings) {
+        effort.spend(1);
+        BitSet items = madeFrom(reads.of(part, List.of()), origins);
+        if (items.stream().allMatch(other -> other == item)) {
+            return evaluate(part, bindings);
         }
-        return otherwise;
-    }
-
-    private static Finding all(CelExpr part, Reads reads) {
-        return new Finding(reads.of(part, List.of()), false, Set.of());
-    }
-
-    private Finding wrongType(CelExpr operand, Reads reads, Map<String, Object> bindings) throws ExpressionException {
-        return new Finding(reads.of(operand, List.of()), false, copied(List.of(operand), reads, bindings));
-    }
-
-    /** The fields that those operands are, apart from constants. Empty if one is computed, since that may be the wrong one. */
-    private Set<Reads.Field> copied(List<CelExpr> operands, Reads reads, Map<String, Object> bindings)
-            throws ExpressionException {
-        List<CelExpr> varying = new ArrayList<>();
-        for (CelExpr operand : operands) {
-            if (!reads.of(operand, List.of()).isEmpty()) {
-                varying.add(chosen(operand, bindings));
-            }
-        }
-        return Copies.of(expression, varying, List.of(), loops);
-    }
-
-    /** The branch that gave a part its value. */
-    private CelExpr chosen(CelExpr part, Map<String, Object> bindings) throws ExpressionException {
-        List<CelExpr> operands = Reads.operands(part.callOrDefault());
-        int branch = switch (part.callOrDefault().function()) {
-            case "dyn" -> 0;
-            case "_?_:_" ->
-                attempt(expression.part(operands.getFirst()), bindings) instanceof Boolean truth && truth ? 1 : 2;
-            case "orValue" ->
-                attempt(expression.part(operands.getFirst()), bindings) instanceof Optional<?> found
-                                && found.isPresent()
-                        ? 0
-                        : 1;
-            default -> -1;
-        };
-        return branch < 0 ? part : chosen(operands.get(branch), bindings);
-    }
-
-    /** The part is known to fail. */
-    private Finding descend(CelExpr part, Reads reads, Map<String, Object> bindings) throws ExpressionException {
         if (part.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION) {
-            return descendIntoLoop(part, reads, bindings);
+            return judgeLoop(part, reads, bindings);
         }
-        boolean wrongShape = wasWrongShape;
-        List<CelExpr> operands = Reads.operands(part);
-        Object[] values = new Object[operands.size()];
-        for (int i = 0; i < values.length; i++) {
-            Object value = attempt(expression.part(operands.get(i)), bindings);
-            if (value == null) {
-                return descend(operands.get(i), reads, bindings);
-            }
-            if (part.callOrDefault().function().equals(Operator.CONDITIONAL.getFunction())) {
-                return value instanceof Boolean truth
-                        ? descend(operands.get(truth ? 1 : 2), reads, bindings)
-                        : wrongType(operands.getFirst(), reads, bindings);
-            }
-            values[i] = value;
-        }
-        boolean looksUp = part.callOrDefault().function().equals(INDEX);
-        if (looksUp && !(values[0] instanceof Map || values[0] instanceof List)) {
-            return wrongType(operands.getFirst(), reads, bindings);
-        }
-        if (looksUp && values[0] instanceof Map<?, ?> table && Reads.key(operands.getLast()) == null) {
-            wrongShape &= isOfOtherType(values[1], table.keySet());
-        }
-        CelExpr alone = looksUp ? null : aloneAtFault(part, values);
-        return new Finding(
-                reads.of(alone == null ? part : alone, List.of()),
-                looksUp,
-                wrongShape ? copied(alone == null ? operands : List.of(alone), reads, bindings) : Set.of());
+        String function = part.callOrDefault().function();
+        List<Result> operands = Reads.operands(part).stream()
+                .limit(LAZY.contains(function) ? 1 : Long.MAX_VALUE)
+                .map(operand -> judge(operand, reads, bindings))
+                .toList();
+        return switch (function) {
+            case "_?_:_" -> judgeChoice(truth(operands.getFirst()), operands.get(1), operands.get(2));
+            case "_&&_", "_||_" ->
+                judgeLogic(function.equals("_||_"), truth(operands.getFirst()), truth(operands.getLast()));
+            default ->
+                operands.stream()
+                        .filter(Fails.class::isInstance)
+                        .findFirst()
+                        .orElseGet(() -> operands.size() == 2 && suitsNothing(part.callOrDefault(), operands)
+                                ? failureOf(part, bindings)
+                                : UNKNOWN);
+        };
     }
 
-    private static boolean isOfOtherType(Object key, Set<?> keys) {
-        Class<?> type = key instanceof Number ? Number.class : key.getClass();
-        return !keys.isEmpty() && keys.stream().noneMatch(type::isInstance);
+    private static Result judgeChoice(Result condition, Result then, Result otherwise) {
+        return switch (condition) {
+            case Known(Object truth) -> truth.equals(true) ? then : otherwise;
+            case Fails _ -> condition;
+            case Unknown _ -> then instanceof Fails && otherwise instanceof Fails ? then : UNKNOWN;
+        };
     }
 
-    private @Nullable CelExpr aloneAtFault(CelExpr part, Object[] values) {
-        Expression operation =
-                part.getKind() == CelExpr.ExprKind.Kind.CALL && values.length == 2 ? operation(part.call()) : null;
-        if (operation == null) {
-            return null;
+    /** An operand that decides the result hides the other's failure. */
+    private static Result judgeLogic(boolean deciding, Result left, Result right) {
+        Result decides = new Known(deciding);
+        if (left.equals(decides) || right.equals(decides)) {
+            return decides;
         }
-        boolean leftFits =
-                standIns(values[0]).anyMatch(other -> attempt(operation, Map.of("x", values[0], "y", other)) != null);
-        boolean rightFits =
-                standIns(values[1]).anyMatch(other -> attempt(operation, Map.of("x", other, "y", values[1])) != null);
-        return leftFits == rightFits ? null : Reads.operands(part).get(leftFits ? 1 : 0);
+        if (left instanceof Unknown || right instanceof Unknown) {
+            return UNKNOWN;
+        }
+        return left instanceof Fails ? left : right;
     }
 
-    private Finding descendIntoLoop(CelExpr part, Reads reads, Map<String, Object> bindings)
-            throws ExpressionException {
+    private Result truth(Result result) {
+        return result instanceof Known(Object value) && !(value instanceof Boolean)
+                ? new Fails(expression.failure("a condition is neither true nor false"))
+                : result;
+    }
+
+    /** A loop over another item's elements may have none. */
+    private Result judgeLoop(CelExpr part, Reads reads, Map<String, Object> bindings) {
         CelExpr.CelComprehension loop = part.comprehension();
-        Object range = attempt(expression.part(loop.iterRange()), bindings);
-        if (range == null) {
-            return descend(loop.iterRange(), reads, bindings);
+        Result range = judge(loop.iterRange(), reads, bindings);
+        if (!(range instanceof Known(Object value))) {
+            return range;
         }
-        if (!((range instanceof Map<?, ?> map ? map.keySet() : range) instanceof Collection<?> elements)) {
-            return wrongType(loop.iterRange(), reads, bindings);
+        if (!((value instanceof Map<?, ?> map ? map.keySet() : value) instanceof Collection<?> elements)) {
+            return failureOf(part, bindings);
         }
+        // Only a loop that builds a list goes through all elements, and lets no later one hide a failure.
+        if (loop.accuInit().getKind() != CelExpr.ExprKind.Kind.LIST) {
+            return UNKNOWN;
+        }
+        Reads inside = reads.inside(loop);
         Map<String, Object> inner = new HashMap<>(bindings);
-        inner.put(loop.accuVar(), expression.part(loop.accuInit()).evaluate(effort, bindings));
-        Expression body = expression.part(loop.loopStep());
+        inner.put(loop.accuVar(), List.of());
         for (Object element : Iterables.limit(elements, Expressions.MAX_ITERATIONS)) {
             inner.put(loop.iterVar(), element);
-            if (attempt(body, inner) == null) {
-                loops.addFirst(loop);
-                return descend(loop.loopStep(), reads.inside(loop), inner);
+            if (judge(loop.loopStep(), inside, inner) instanceof Fails fails) {
+                return fails;
             }
         }
-        return all(loop.iterRange(), reads);
+        return UNKNOWN;
     }
 
-    /** The call on {@code x} and {@code y}. A logical one is made to need both. Null if only a macro can spell it. */
-    private static @Nullable Expression operation(CelExpr.CelCall call) {
-        String function = call.function();
-        String text = Operator.lookupBinaryOperator(function)
-                .map(sign -> sign.equals("&&") || sign.equals("||") ? "!x == !y" : "x " + sign + " y")
-                .orElse(call.target().isPresent() ? "x." + function + "(y)" : function + "(x, y)");
-        List<String> operands = List.of("x", "y");
-        return Expressions.problem(text, operands).isPresent() ? null : Expressions.compile(text, operands);
+    /** Whether one operand is known, and the call would fail with any other. */
+    private boolean suitsNothing(CelExpr.CelCall call, List<Result> operands) {
+        if (call.function().equals(INDEX)) {
+            return operands.getFirst() instanceof Known(Object table)
+                    && !(table instanceof Map || table instanceof List);
+        }
+        Expression operation = operation(call.function());
+        if (operation != null && operands.getFirst() instanceof Known(Object left)) {
+            return standIns(left).allMatch(right -> fails(operation, left, right));
+        }
+        return operation != null
+                && operands.getLast() instanceof Known(Object right)
+                && standIns(right).allMatch(left -> fails(operation, left, right));
     }
 
-    /** If any second operand makes a function of the language work on this one, one of these does. */
+    /** The call on {@code x} and {@code y}, if it is one for which {@link #standIns} holds. */
+    private static @Nullable Expression operation(String function) {
+        return Operator.lookupBinaryOperator(function)
+                .map(sign -> "x " + sign + " y")
+                .or(() -> Optional.of("x." + function + "(y)").filter(_ -> TEXT_TESTS.contains(function)))
+                .map(text -> Expressions.compile(text, List.of("x", "y")))
+                .orElse(null);
+    }
+
+    /** If any second operand makes an operator work on this one, one of these does. */
     private static Stream<Object> standIns(Object operand) {
-        return Stream.of(operand, 0L, 1L, "UTC", Duration.ZERO, Instant.EPOCH, List.of());
+        return Stream.of(operand, 0L, 1L, "", Duration.ZERO, Instant.EPOCH, List.of());
     }
 
-    private @Nullable Object attempt(Expression part, Map<String, Object> bindings) {
+    private boolean fails(Expression operation, Object left, Object right) {
         try {
-            return part.evaluate(effort, bindings);
+            var _ = operation.evaluate(effort, Map.of("x", left, "y", right));
+            return false;
+        } catch (ExpressionException _) {
+            return true;
+        }
+    }
+
+    /** For a part that is known to fail, so that the error is in the library's words. */
+    private Result failureOf(CelExpr part, Map<String, Object> bindings) {
+        return evaluate(part, bindings) instanceof Fails fails ? fails : UNKNOWN;
+    }
+
+    private Result evaluate(CelExpr part, Map<String, Object> bindings) {
+        try {
+            return new Known(expression.part(part).evaluate(effort, bindings));
         } catch (ExpressionException e) {
-            wasWrongShape = e.isWrongShape();
-            return null;
+            return new Fails(e);
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.tidelock.automaton.cel;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import dev.cel.common.CelAbstractSyntaxTree;
-import dev.cel.common.CelErrorCode;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelKind;
@@ -34,12 +33,6 @@ public final class Expression {
 
     private static final Set<CelKind> SCALARS = EnumSet.of(CelKind.BOOL, CelKind.INT, CelKind.DOUBLE, CelKind.STRING);
     private static final Set<CelKind> BEYOND_JSON = EnumSet.of(CelKind.TIMESTAMP, CelKind.DURATION, CelKind.BYTES);
-    private static final Set<CelErrorCode> WRONG_SHAPE =
-            EnumSet.of(CelErrorCode.OVERLOAD_NOT_FOUND, CelErrorCode.ATTRIBUTE_NOT_FOUND);
-
-    /** How the errors of type begin that have no code. */
-    private static final List<String> WRONG_TYPE =
-            List.of("Expected boolean value", "Unexpected iter_range type", "List elements must be");
 
     /** What is done with a result, on the stack that suits its depth. */
     private interface Finish<T> {
@@ -193,7 +186,7 @@ public final class Expression {
             if ((plain == null ? evaluate(effort, item) : plain) instanceof Boolean truth) {
                 return truth;
             }
-            throw ExpressionException.wrongShape(text, "the result is neither true nor false");
+            throw failure("the result is neither true nor false");
         } catch (IOException e) {
             throw unreadable(e);
         } finally {
@@ -263,7 +256,7 @@ public final class Expression {
     }
 
     private ExpressionException unreadable(IOException cause) {
-        return ExpressionException.wrongShape(text, String.valueOf(cause.getMessage()));
+        return failure(String.valueOf(cause.getMessage()));
     }
 
     private <T> T run(Effort effort, Map<String, Object> bindings, Finish<T> finish) throws ExpressionException {
@@ -296,13 +289,10 @@ public final class Expression {
                 default -> failed.getErrorCode().name();
             };
         }
-        return new ExpressionException(
-                text, reason, null, cause instanceof CelEvaluationException failed && isWrongShape(failed));
+        return failure(reason);
     }
 
-    private static boolean isWrongShape(CelEvaluationException failed) {
-        return WRONG_SHAPE.contains(failed.getErrorCode())
-                || (failed.getCause() instanceof IllegalArgumentException objection
-                        && WRONG_TYPE.stream().anyMatch(String.valueOf(objection.getMessage())::startsWith));
+    ExpressionException failure(String cause) {
+        return new ExpressionException(text, cause);
     }
 }

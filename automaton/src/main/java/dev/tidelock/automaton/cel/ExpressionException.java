@@ -1,6 +1,8 @@
 package dev.tidelock.automaton.cel;
 
 import com.google.common.base.Ascii;
+import dev.tidelock.model.Expectations;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An expression gave no usable result for an item. */
@@ -13,30 +15,25 @@ public final class ExpressionException extends Exception {
     /** The one field of its item that a check has turned down, if there is one. */
     final @Nullable String field;
 
-    private final boolean wrongShape;
-
     public ExpressionException(String expression, String cause) {
-        this(expression, cause, null, false);
+        this(expression, cause, null);
     }
 
-    ExpressionException(String expression, String cause, @Nullable String field, boolean wrongShape) {
-        super("the expression `" + shorten(expression) + "` failed: " + shorten(cause), null, false, false);
-        this.expression = expression;
+    ExpressionException(String expression, String cause, @Nullable String field) {
+        super(describe(expression, cause), null, false, false);
+        this.expression = Expectations.testIn(expression).orElse(expression);
         this.field = field;
-        this.wrongShape = wrongShape;
     }
 
-    static ExpressionException wrongShape(String expression, String cause) {
-        return new ExpressionException(expression, cause, null, true);
+    private static String describe(String expression, String cause) {
+        Optional<String> test = Expectations.testIn(expression);
+        return test.isPresent() && Expectations.isUnmet(cause)
+                ? "the item fails the test `" + shorten(test.get()) + "`"
+                : "the expression `" + shorten(test.orElse(expression)) + "` failed: " + shorten(cause);
     }
 
     public String description() {
         return String.valueOf(getMessage());
-    }
-
-    /** Whether it shows that a value has the wrong type or lacks a field. */
-    public boolean isWrongShape() {
-        return wrongShape;
     }
 
     boolean isTooCostly() {

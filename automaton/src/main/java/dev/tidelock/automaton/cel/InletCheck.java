@@ -29,7 +29,7 @@ public final class InletCheck {
 
     void require(Effort effort, Value item) throws ExpressionException {
         if (item.opaque()) {
-            throw ExpressionException.wrongShape(source, Items.OPAQUE);
+            throw new ExpressionException(source, Items.OPAQUE);
         }
         if (item.size() > mostBytes) {
             throw new ExpressionException(
@@ -43,10 +43,7 @@ public final class InletCheck {
                 var _ = JobResult.parse(item);
             } catch (IOException e) {
                 throw new ExpressionException(
-                        source,
-                        String.valueOf(e.getMessage()),
-                        e instanceof JobResult.BadField bad ? bad.name : null,
-                        true);
+                        source, String.valueOf(e.getMessage()), e instanceof JobResult.BadField bad ? bad.name : null);
             }
         }
     }

@@ -64,7 +64,7 @@ public final class Keys {
         Object result = picked == null ? expression.evaluate(effort, item) : picked;
         String key = text(result);
         if (key == null) {
-            throw ExpressionException.wrongShape(expression.text(), "a key must be a string or a number");
+            throw new ExpressionException(expression.text(), "a key must be a string or a number");
         }
         if (key.length() <= MOST_KEPT_CHARACTERS) {
             item.keepDecoded(new Found(expression, key));

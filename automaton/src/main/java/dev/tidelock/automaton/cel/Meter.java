@@ -8,6 +8,7 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
 import dev.tidelock.automaton.Effort;
+import dev.tidelock.model.LongNumbers;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ final class Meter implements CelEvaluationListener {
     private static final ScopedValue<Meter> RUNNING = ScopedValue.newInstance();
 
     private static final Set<String> LOOK_UPS = Set.of("_[_]", "size");
+    private static final Set<String> INDEXES = Set.of("_[_]", "_[?_]");
 
     /**
      * What is special in one expression, by the ids of its parts.
@@ -40,8 +42,9 @@ final class Meter implements CelEvaluationListener {
      * @param free those whose results are not walked: what is only looked into or passed on, and a macro's growing result
      * @param priced the calls that {@link CallCosts} prices, by each operand that is no constant
      * @param fixed the prices of such calls on constants alone
+     * @param keys those that index a list or a map, or are a map's keys
      */
-    record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> priced, Map<Long, Long> fixed) {}
+    record Tariff(Set<Long> free, Map<Long, CelExpr.CelCall> priced, Map<Long, Long> fixed, Set<Long> keys) {}
 
     private final Tariff tariff;
     private final Effort effort;
@@ -59,6 +62,7 @@ final class Meter implements CelEvaluationListener {
         Map<Long, CelExpr.CelCall> priced = new HashMap<>();
         Set<Long> free = new HashSet<>();
         Map<Long, Long> fixed = new HashMap<>();
+        Set<Long> keys = new HashSet<>();
         var expressions = CelNavigableExpr.fromExpr(root)
                 .allNodes()
                 .map(CelNavigableExpr::expr)
@@ -71,6 +75,13 @@ final class Meter implements CelEvaluationListener {
                 .collect(Collectors.toSet());
         for (CelExpr expression : expressions) {
             CelExpr.CelCall call = expression.callOrDefault();
+            if (INDEXES.contains(call.function())) {
+                keys.add(call.args().getLast().id());
+            }
+            expression
+                    .mapOrDefault()
+                    .entries()
+                    .forEach(entry -> keys.add(entry.key().id()));
             if (expression.getKind() == CelExpr.ExprKind.Kind.SELECT) {
                 free.add(expression.select().operand().id());
             } else if (CallCosts.isPriced(call.function())) {
@@ -88,7 +99,7 @@ final class Meter implements CelEvaluationListener {
                 free.add(expression.id());
             }
         }
-        return new Tariff(Set.copyOf(free), Map.copyOf(priced), Map.copyOf(fixed));
+        return new Tariff(Set.copyOf(free), Map.copyOf(priced), Map.copyOf(fixed), Set.copyOf(keys));
     }
 
     Object run(CelRuntime.Program program, Map<String, Object> bindings) throws CelEvaluationException {
@@ -113,6 +124,11 @@ final class Meter implements CelEvaluationListener {
 
     @Override
     public void callback(CelExpr expression, Object result) {
+        // The library's look-up cannot be replaced, and would find the entry of another number.
+        if (result instanceof Double key && tariff.keys().contains(expression.id()) && LongNumbers.isRounded(key)) {
+            throw new IllegalArgumentException(
+                    "the index " + LongNumbers.text(key) + " has more digits than a double keeps");
+        }
         if (tariff.priced().containsKey(expression.id())) {
             operands.put(expression.id(), result);
             CelExpr.CelCall call = tariff.priced().get(expression.id());

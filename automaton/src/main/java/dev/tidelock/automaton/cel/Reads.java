@@ -52,7 +52,11 @@ public record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops)
         if (part.getKind() == CelExpr.ExprKind.Kind.COMPREHENSION) {
             CelExpr.CelComprehension loop = part.comprehension();
             Reads body = inside(loop);
-            return Stream.of(body.loops.getOrDefault(loop.iterVar(), Set.of()), body.of(loop.loopStep(), List.of()))
+            return Stream.of(
+                            body.loops.getOrDefault(loop.iterVar(), Set.of()),
+                            of(loop.accuInit(), List.of()),
+                            body.of(loop.loopStep(), List.of()),
+                            of(loop.result(), List.of()))
                     .flatMap(Set::stream)
                     .collect(Collectors.toSet());
         }
@@ -75,24 +79,27 @@ public record Reads(List<String> variables, Map<String, Set<Reads.Field>> loops)
         return Stream.concat(call.target().stream(), call.args().stream()).toList();
     }
 
-    static List<Object> below(Object key, List<Object> path) {
+    private static List<Object> below(Object key, List<Object> path) {
         return Stream.concat(Stream.of(key), path.stream()).toList();
     }
 
     /** The entry of a literal list or map at that key. */
-    static @Nullable CelExpr entry(CelExpr literal, Object key) {
+    private static @Nullable CelExpr entry(CelExpr literal, Object key) {
         List<CelExpr> elements = literal.listOrDefault().elements();
-        if (key instanceof Long index && index >= 0 && index < elements.size()) {
+        if (key instanceof Long index
+                && literal.listOrDefault().optionalIndices().isEmpty()
+                && index >= 0
+                && index < elements.size()) {
             return elements.get(index.intValue());
         }
         return literal.mapOrDefault().entries().stream()
-                .filter(entry -> key.equals(key(entry.key())))
+                .filter(entry -> key.equals(key(entry.key())) && !entry.optionalEntry())
                 .map(CelExpr.CelMap.Entry::value)
                 .findFirst()
                 .orElse(null);
     }
 
-    static @Nullable Object key(CelExpr part) {
+    private static @Nullable Object key(CelExpr part) {
         CelConstant constant = part.constantOrDefault();
         return switch (constant.getKind()) {
             case STRING_VALUE -> constant.stringValue();

@@ -109,8 +109,7 @@ final class AllStates {
                 RuleTable rules = circuit.rules(atom);
                 for (int cell : rules.rows[candidate.mode[atom]].cells) {
                     int index = Ints.indexOf(rules.cells, cell);
-                    followFailure(
-                            contents, region, candidate, cell, rules.holdsItems(index) || rules.startsWithItem(index));
+                    followFailure(contents, region, candidate, cell, rules.holdsItems(index));
                 }
             } else if (atom < circuit.ends && region.storeOf[atom] == Circuit.NONE) {
                 unused.remove(circuit.end(atom).name());

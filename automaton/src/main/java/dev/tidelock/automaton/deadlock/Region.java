@@ -210,7 +210,7 @@ final class Region implements View {
         try {
             start.run();
             while (!network.spent() && solve()) {
-                if (enough.test(search.colouring)) {
+                if (isPossible(search.colouring) && enough.test(search.colouring)) {
                     return true;
                 }
                 search.reject();
@@ -220,6 +220,11 @@ final class Region implements View {
         }
         cutShort |= network.spent() || search.gaveUp();
         return false;
+    }
+
+    /** A step that waits for an operator counts as setting an item aside, since that is no fault of the wiring. */
+    private static boolean isPossible(Colouring candidate) {
+        return candidate.failure == null || candidate.failure.origin() != Circuit.NONE;
     }
 
     private boolean solve() {

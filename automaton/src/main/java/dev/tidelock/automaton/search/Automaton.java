@@ -3,7 +3,6 @@ package dev.tidelock.automaton.search;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Value;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -67,12 +66,6 @@ public interface Automaton {
      * It may say no when in doubt. It reads the item with no limit of time, so the caller bounds the item's size.
      */
     boolean repeatsWith(Value item);
-
-    /** Items that could reach a sink, and the sources whose {@linkplain Ends#sample samples} they were made from. */
-    record Arrivals(List<Value> items, BitSet sources) {}
-
-    /** What the sink could get if it had room, and the sources' items came in any order. Any thread may ask at any time. */
-    Arrivals arrivals(int sink, Ends seen, Patience patience);
 
     /** Explains other ends. Any thread may do so at any time. */
     List<Obstacle> explain(int end, Ends seen, Patience patience);

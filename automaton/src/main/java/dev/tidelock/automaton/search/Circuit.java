@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Circuit {
     public static final int NONE = -1;
+
+    private static final int MOST_NAMES = 4;
 
     public final int ends;
     public final int terminals;
@@ -39,7 +42,6 @@ public final class Circuit {
     private final List<Cut> openCuts;
     private final List<String> nodeNames;
     private final @Nullable Object[] behaviour;
-    private final BitSet startedByItems = new BitSet(0);
     private final BitSet ownState = new BitSet(0);
 
     public Circuit(List<Fragment> fragments) {
@@ -71,7 +73,6 @@ public final class Circuit {
             if (source.behaviour() instanceof RuleTable rules) {
                 for (int cell = 0; cell < rules.cells.length; cell++) {
                     ownState.set(rules.cells[cell], !rules.holdsItems(cell));
-                    startedByItems.set(rules.cells[cell], rules.startsWithItem(cell));
                 }
             }
             firstOutput[atom] = firstWire[atom] + source.inputs().length;
@@ -136,11 +137,6 @@ public final class Circuit {
         };
     }
 
-    /** See {@link RuleTable#startsWithItem}. */
-    boolean startsWithItem(int terminal) {
-        return startedByItems.get(terminal);
-    }
-
     /** Whether the terminal is a cell that does not just {@linkplain RuleTable#holdsItems hold items}. */
     boolean isOwnState(int terminal) {
         return ownState.get(terminal);
@@ -159,6 +155,12 @@ public final class Circuit {
 
     public End end(int end) {
         return endList.get(end);
+    }
+
+    /** The names of some ends, for a message. */
+    String names(List<Integer> some) {
+        return some.stream().limit(MOST_NAMES).map(end -> end(end).name()).collect(Collectors.joining(" and "))
+                + (some.size() > MOST_NAMES ? " and " + (some.size() - MOST_NAMES) + " more" : "");
     }
 
     Cut openCut(int terminal) {

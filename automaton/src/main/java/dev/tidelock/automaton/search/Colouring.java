@@ -41,9 +41,6 @@ public final class Colouring {
         private int results;
     }
 
-    /** An expression failed, and the item of the end {@code origin} is blamed. */
-    public record Failure(int origin, Blame.@Nullable Doubt doubt, Step.Fault fault) {}
-
     private static final Mark EMPTY = new Mark();
 
     final Causes causes = new Causes();
@@ -60,8 +57,6 @@ public final class Colouring {
     public final int[] origin;
     /** Whether the item that a source gave has been looked at, so that another client's item might fare better. */
     public final boolean[] inspected;
-    /** For the cells of the rules that fire: whether the rule uses the content up, so that nothing is made from it later. */
-    final boolean[] consumed;
     /** The content after the step, for the cells of the rules that fire. */
     public final @Nullable Value[] nextCell;
 
@@ -92,7 +87,6 @@ public final class Colouring {
         mode = new int[circuit.atoms];
         atomCause = new int[circuit.atoms];
         inspected = new boolean[circuit.terminals];
-        consumed = new boolean[circuit.ends];
         nextCell = new Value[circuit.ends];
         writer = new int[circuit.nodes];
         nodeCause = new int[circuit.nodes];

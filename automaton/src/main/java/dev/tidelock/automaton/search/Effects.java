@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Effort;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -104,53 +103,31 @@ final class Effects {
                 + (mostBytes < Step.MOST_BYTES ? ", which is all that its servers' heaps allow" : "");
     }
 
-    /**
-     * Turns a step that is too large into the refusal of one of its puts. Without one, it sets aside the step's only item if a lossy would
-     * lose that as soon as the step's partners left. Returns false if the step must wait.
-     */
-    boolean refuseAsTooLarge(Flow flow, Step step) {
-        for (int use = 0; use < step.uses(); use++) {
-            if (circuit.end(step.end(use)).kind() == End.Kind.PUT) {
-                return refuse(flow, step.end(use), whyTooLarge(flow, step), step);
-            }
-        }
-        Colouring candidate = flow.colouring;
-        for (int atom = circuit.terminals; atom < circuit.atoms; atom++) {
-            if (circuit.kind[atom] == Kind.LOSSY && candidate.mode[atom] == Colouring.PASS) {
-                int origin = candidate.origin[circuit.firstNode(atom)];
-                if (origin != Circuit.NONE
-                        && circuit.kind[origin] == Kind.SOURCE
-                        && IntStream.range(0, step.uses())
-                                .map(step::end)
-                                .allMatch(end -> end == origin
-                                        || !circuit.end(end).kind().source())
-                        && IntStream.of(deadLetterEnds).anyMatch(flow::usable)) {
-                    return refuse(flow, origin, whyTooLarge(flow, step), step);
-                }
-            }
-        }
-        return false;
+    /** Whether an item could be moved to the dead letters now. */
+    boolean hasRoomForLetter(Flow flow) {
+        return IntStream.of(deadLetterEnds).anyMatch(flow::usable);
     }
 
     boolean refuse(Flow flow, int source, String cause, Step step) {
-        var failure = new Colouring.Failure(source, null, new Step.Fault("", cause));
+        Failure failure = Failure.of(source, new Step.Fault("", cause));
         flow.colouring.failure = failure;
-        return setAside(flow, failure, step);
+        return settle(flow, failure, step);
     }
 
-    /** Describes the step that sets aside an item on which an expression failed, or returns false if it must wait. */
-    boolean setAside(Flow flow, Colouring.Failure failure, Step step) {
-        int origin = failure.origin();
-        BitSet sampled = new BitSet(0);
-        int other = failure.doubt() == null ? Circuit.NONE : flow.blame.overrule(origin, failure.doubt(), sampled);
-        if (other != Circuit.NONE && moveToDeadLetters(flow, other, failure.fault(), step)) {
-            return true;
+    /** Describes the step that refuses or sets aside an item in place of a failed one, or returns false if that must wait. */
+    boolean settle(Flow flow, Failure failure, Step step) {
+        step.meet(failure);
+        if (failure.verdict() != Failure.Verdict.GOES) {
+            return false;
         }
-        if (circuit.end(origin).kind() != End.Kind.PUT) {
-            return moveToDeadLetters(flow, origin, failure.fault(), step);
+        if (circuit.end(failure.origin()).kind() != End.Kind.PUT) {
+            return moveToDeadLetters(flow, failure.origin(), failure.fault(), step);
         }
-        remove(flow, origin, step);
-        step.refuse(failure.fault().error(), sampled);
+        remove(flow, failure.origin(), step);
+        step.refuse(failure.fault().error()
+                + (failure.suspects().isEmpty()
+                        ? ""
+                        : "; the fault may also lie in what it met in " + circuit.names(failure.suspects())));
         return true;
     }
 

@@ -1,16 +1,12 @@
 package dev.tidelock.automaton.search;
 
 import dev.tidelock.model.Value;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
 public interface Ends {
     /** See {@link #groupRoom}. */
     int AMPLE = Integer.MAX_VALUE;
-
-    /** So many puts are refused beside an item before {@linkplain #sample samples} may condemn it. */
-    int PUTS_SPARED = 10;
 
     /** None is ready, and that is certain. */
     Ends IDLE = new Ends() {
@@ -92,22 +88,9 @@ public interface Ends {
     @Nullable
     Value item(int end, int choice);
 
-    /**
-     * Some of the items that a source has or is yet to get. It is empty until a {@linkplain Step#sourcesToSample step} or
-     * {@link Automaton#arrivals} has asked for it, and may be stale.
-     */
-    default List<Value> sample(int end) {
-        return List.of();
-    }
-
     /** The content of a ready cell; null if it is empty. */
     @Nullable
     Value cell(int end);
-
-    /** Whether a step is known to have put a ready cell's content there while it was empty, and none has changed it. */
-    default boolean hasFirstContent(int end) {
-        return false;
-    }
 
     /** The size of the largest value for which a ready cell has memory. Its automaton is woken when that grows. */
     default int cellRoom(int end) {

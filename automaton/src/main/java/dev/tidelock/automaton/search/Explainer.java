@@ -191,6 +191,11 @@ final class Explainer implements View {
         do {
             Colouring candidate = search.colouring;
             int objector = judge.objection(candidate, Judge.Leniency.REASONS);
+            if (objector == Circuit.NONE && candidate.failure != null && candidate.failure.waits()) {
+                objections.add(blocked(candidate.failure));
+                search.reject();
+                continue;
+            }
             if (objector == Circuit.NONE && candidate.failure != null) {
                 objections.add(structure("the item is to be set aside, since "
                         + candidate.failure.fault().error()));
@@ -228,10 +233,19 @@ final class Explainer implements View {
                 doubts.add(obstacle(terminal));
             }
         }
+        Failure failure = judge.rivals.colouring.failure;
+        if (failure != null && failure.waits()) {
+            doubts.add(blocked(failure));
+        }
         if (doubts.isEmpty() && circuit.kind[objection] == Kind.PRIORITY_MERGER) {
             doubts.add(structure(circuit.nodeName(circuit.firstNode(objection)) + " has priority, and can flow"));
         }
         return doubts;
+    }
+
+    private Obstacle blocked(Failure failure) {
+        return structure("no item is shown to be at fault in " + circuit.names(failure.suspects()) + ", but "
+                + failure.fault().error());
     }
 
     private String deadEnd() {

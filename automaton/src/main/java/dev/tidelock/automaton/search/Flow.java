@@ -7,7 +7,7 @@ import static dev.tidelock.automaton.search.Colouring.PENDING;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.automaton.Effort;
-import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
+import dev.tidelock.automaton.cel.Evaluation;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.automaton.cel.Keys;
@@ -51,6 +51,9 @@ final class Flow {
 
     /** Whether a lossy or filter that has the choice drops its item, unless that is needed. */
     boolean dropsFirst;
+
+    /** Whether a flow is impossible if its step would only {@linkplain Failure#waits wait}, and not a candidate with a failure. */
+    boolean skipsBlocked;
 
     /** The node at which the last conflict arose. */
     int conflictNode = Circuit.NONE;
@@ -225,13 +228,27 @@ final class Flow {
         return colouring.results.computeIfAbsent(result, first -> first);
     }
 
-    /** Records a failed expression. With no item to set aside, the flow is simply impossible. */
-    void expressionFailed(Evaluation failed, int cause, int node) {
-        if (!blame.hasSuspect(failed)) {
+    /**
+     * Records a failed expression. With no item in it, the flow is simply impossible.
+     *
+     * @param origin the first of the ends that its arguments came from, or none
+     */
+    void expressionFailed(Evaluation failed, int origin, int cause, int node) {
+        if (colouring.failure != null && origin != Circuit.NONE) {
+            return;
+        }
+        Failure failure = origin == Circuit.NONE
+                ? null
+                : colouring.resultBytes > Step.MOST_BYTES
+                        ? Failure.tooLarge(origin, Blame.fault(failed.failure()))
+                        : blame.assign(failed);
+        if (failure == null) {
             blamelessError = failed.failure().description();
             fail(cause, node);
-        } else if (colouring.failure == null) {
-            colouring.failure = blame.assign(failed);
+        } else if (failure.waits() && skipsBlocked) {
+            fail(cause, node);
+        } else {
+            colouring.failure = failure;
         }
     }
 
@@ -387,7 +404,8 @@ final class Flow {
             }
         } catch (ExpressionException e) {
             expressionFailed(
-                    new Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), origin, e),
+                    new Evaluation(atom, List.of(new Term.Input(0)), expression, List.of(item), e),
+                    origin,
                     cause,
                     node);
             passOrPostpone(atom, cause);

@@ -40,17 +40,6 @@ final class ItemCells {
         return holders;
     }
 
-    /** Of the cells that are not {@code holders}, those that start with an item whenever they are empty. */
-    static BitSet startedByItems(List<Rule> rules, BitSet holders) {
-        BitSet started = new BitSet();
-        updates(rules).stream()
-                .filter(update -> update.onlyIfEmpty() && !holders.get(update.target()))
-                .filter(update -> update.readsInput() || !update.readsCells().isEmpty())
-                .filter(update -> update.readsCells().stream().allMatch(holders::get))
-                .forEach(update -> started.set(update.target()));
-        return started;
-    }
-
     private static List<Update> updates(List<Rule> rules) {
         return rules.stream()
                 .flatMap(rule -> rule.updates().stream()

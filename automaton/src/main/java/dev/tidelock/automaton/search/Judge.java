@@ -181,6 +181,7 @@ public final class Judge {
 
     private boolean mayFlow(int node, int droppingFilter) {
         rivals.reset();
+        rivals.flow.skipsBlocked = true;
         rivals.flow.droppingFilter = droppingFilter;
         rivals.colouring.need(node, Causes.NONE);
         return rivalExists();
@@ -189,6 +190,8 @@ public final class Judge {
     private int needlessLoser(Colouring candidate) {
         Flow flow = rivals.flow;
         rivals.reset();
+        // An item must not be lost because an expression fails.
+        flow.skipsBlocked = false;
         flow.base = candidate;
         for (int change = 0; change < candidate.changes(); change++) {
             if (candidate.drawnIn(change) != Circuit.NONE) {

@@ -66,6 +66,7 @@ public final class Prospects {
         circuit = new Circuit(new Wiring(fragments, true));
         preferences = new Decision.Preferences(new Ages(circuit, supposition), null, new int[circuit.atoms]);
         search = new Search(circuit, supposition, preferences, true, effort);
+        search.flow.skipsBlocked = true;
         sieves = new Sieves(circuit, this::isGate);
         gates = IntStream.range(circuit.terminals, circuit.atoms)
                 .filter(this::isGate)
@@ -178,7 +179,9 @@ public final class Prospects {
                 if (flaw != Circuit.NONE) {
                     unfit++;
                     gaveUp = judge != null && judge.rivals.gaveUp();
-                    rivalFails |= judge != null && judge.rivals.colouring.failure != null;
+                    rivalFails |= judge != null
+                            && judge.rivals.colouring.failure != null
+                            && !judge.rivals.colouring.failure.waits();
                     search.rejectWithChoices(search.colouring.atomCause[flaw]);
                     continue;
                 }

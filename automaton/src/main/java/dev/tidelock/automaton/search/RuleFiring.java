@@ -1,7 +1,7 @@
 package dev.tidelock.automaton.search;
 
-import dev.tidelock.automaton.cel.Diagnosis.Evaluation;
 import dev.tidelock.automaton.cel.Equality;
+import dev.tidelock.automaton.cel.Evaluation;
 import dev.tidelock.automaton.cel.Expression;
 import dev.tidelock.automaton.cel.ExpressionException;
 import dev.tidelock.automaton.cel.Items;
@@ -55,11 +55,7 @@ final class RuleFiring {
                 return;
             }
             colouring.inspected[cell] = false;
-            colouring.consumed[cell] = false;
             colouring.nextCell[cell] = flow.view.cell(cell);
-        }
-        for (int cell : row.consumed) {
-            colouring.consumed[cell] = true;
         }
         if (!mayHold(row.earlyGuards)) {
             fail();
@@ -268,12 +264,11 @@ final class RuleFiring {
         }
         Expression expression = circuit.rules(atom).expression(term);
         try {
-            Value result = flow.apply(expression, arguments);
-            flow.blame.succeeded(term.arguments(), arguments);
-            return result;
+            return flow.apply(expression, arguments);
         } catch (ExpressionException e) {
             flow.expressionFailed(
-                    new Evaluation(atom, term.arguments(), expression, List.of(arguments), suspect, e),
+                    new Evaluation(atom, term.arguments(), expression, List.of(arguments), e),
+                    suspect,
                     cause,
                     someNode());
             return View.UNKNOWN;

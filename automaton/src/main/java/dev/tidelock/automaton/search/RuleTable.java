@@ -37,9 +37,6 @@ public final class RuleTable {
         /** The ends of the cells that it reads or writes. */
         public int[] cells = IntList.NONE;
 
-        /** The ends of those that it empties, or fills with something that is not made from their content. */
-        int[] consumed = IntList.NONE;
-
         private Row(Rule rule) {
             this.rule = rule;
         }
@@ -70,13 +67,11 @@ public final class RuleTable {
     final BitSet originated = new BitSet();
 
     private final BitSet itemCells;
-    private final BitSet startedByItems;
     private final IdentityHashMap<Term.Cel, Expression> expressions = new IdentityHashMap<>();
 
     RuleTable(List<Rule> rules, int inputs, int outputs, int[] cells) {
         this.cells = cells;
         itemCells = ItemCells.of(rules);
-        startedByItems = ItemCells.startedByItems(rules, itemCells);
         feeds = new BitSet[outputs];
         Arrays.setAll(feeds, _ -> new BitSet());
         rows = rules.stream().map(rule -> row(rule, inputs)).toArray(Row[]::new);
@@ -90,11 +85,6 @@ public final class RuleTable {
     /** See {@link ItemCells}. */
     public boolean holdsItems(int cell) {
         return itemCells.get(cell);
-    }
-
-    /** See {@link ItemCells#startedByItems}. */
-    public boolean startsWithItem(int cell) {
-        return startedByItems.get(cell);
     }
 
     private Row row(Rule rule, int inputs) {
@@ -118,15 +108,10 @@ public final class RuleTable {
             (read.isEmpty() ? row.earlyGuards : row.lateGuards).add(guard);
             addMatches(guard, row.matches);
         }
-        BitSet replaced = new BitSet();
         for (Rule.Assignment update : rule.updates()) {
-            BitSet read = new BitSet();
-            scan(update.term(), new BitSet(), read);
-            replaced.set(update.target(), !read.get(update.target()));
+            scan(update.term(), new BitSet(), usedCells);
             usedCells.set(update.target());
-            usedCells.or(read);
         }
-        row.consumed = replaced.stream().map(cell -> cells[cell]).toArray();
         row.originates |= row.ports.isEmpty();
         row.cells = usedCells.stream().map(cell -> cells[cell]).toArray();
         return row;

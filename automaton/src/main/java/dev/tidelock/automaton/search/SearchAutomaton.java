@@ -48,6 +48,10 @@ final class SearchAutomaton implements Automaton {
     /** The ends of the last step, if it came from the cache and no other seed competed with it. */
     private int @Nullable [] unrivalled;
 
+    /** The seed's client, if its item is to go unless the search finds it a smaller step. */
+    private int oversizeChoice = Circuit.NONE;
+
+    private boolean hasNoSmallerStep;
     private int lastUndecidedTake = Circuit.NONE;
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
@@ -120,17 +124,6 @@ final class SearchAutomaton implements Automaton {
         OversizeSteps passedOver = oversize;
         Obstacle size = passedOver == null ? null : passedOver.obstacle(end, others);
         return size == null ? new Explainer(circuit, others).explain(end, patience) : List.of(size);
-    }
-
-    @Override
-    public Arrivals arrivals(int sink, Ends others, Patience patience) {
-        Effort own = new Effort();
-        own.begin(patience);
-        Alternatives alternatives = new Alternatives(circuit, others, own);
-        List<Value> items = alternatives.at(circuit.firstNode(sink)).stream()
-                .map(Alternatives.Option::value)
-                .toList();
-        return new Arrivals(items, alternatives.sources);
     }
 
     @Override
@@ -213,7 +206,7 @@ final class SearchAutomaton implements Automaton {
             while (!rivalsUndecided && search.solve()) {
                 if (judge != null && judge.objection(search.colouring, Leniency.NONE) != Circuit.NONE) {
                     rivalsUndecided = judge.isUndecided();
-                } else if (!Strays.in(circuit, search.colouring) && describe(step)) {
+                } else if (!Strays.in(circuit, search.colouring) && describe(step) && settle(Circuit.NONE, step)) {
                     if (judge != null) {
                         addReasons(judge, false, step);
                     }
@@ -324,6 +317,16 @@ final class SearchAutomaton implements Automaton {
         }
     }
 
+    /** To keep the candidate that was too large would keep all its memory, so it is found again. */
+    private boolean chooseOversizeCandidate(int seed, Leniency leniency, Step step) {
+        hasNoSmallerStep = true;
+        try {
+            return chooseCandidate(seed, leniency, step, false);
+        } finally {
+            hasNoSmallerStep = false;
+        }
+    }
+
     private boolean chooseCandidate(int seed, Leniency leniency, Step step, boolean givesWay) {
         Colouring candidate = search.colouring;
         int objections = 0;
@@ -333,7 +336,11 @@ final class SearchAutomaton implements Automaton {
         undecided.clear(seed);
         search.reset();
         search.seed(seed);
+        oversizeChoice = Circuit.NONE;
         while (!rivalsUndecided && search.solve()) {
+            if (oversizeChoice != Circuit.NONE && candidate.mode[seed] != oversizeChoice) {
+                break;
+            }
             if (ages.defer(seed, candidate.mode[seed], seeds.firstSince())) {
                 seeds.add(seed);
                 return false;
@@ -348,21 +355,19 @@ final class SearchAutomaton implements Automaton {
                 search.seed(seed);
                 continue;
             }
-            // To describe a failure counts against its items, so that waits until its step is known to be allowed.
-            boolean judgedFirst = judge != null && candidate.failure != null;
-            if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || (!judgedFirst && !describe(step))) {
+            if ((search.mayHaveStrays() && Strays.in(circuit, candidate)) || !describe(step)) {
+                search.reject();
+                continue;
+            }
+            int objection = judge == null ? Circuit.NONE : judge.objection(candidate, leniency);
+            if (objection == Circuit.NONE && !settle(seed, step)) {
                 search.reject();
                 continue;
             }
             if (judge == null || overruled == null) {
                 return true;
             }
-            int objection = judge.objection(candidate, leniency);
             if (objection == Circuit.NONE) {
-                if (judgedFirst && !describe(step)) {
-                    search.reject();
-                    continue;
-                }
                 judge.dropUnstableReasons(candidate, leniency);
                 if (candidate.failure == null && step.wantsOptions() && judge.foundNoRival()) {
                     new OptionalTakes(search.flow).addTo(step, judge);
@@ -380,6 +385,9 @@ final class SearchAutomaton implements Automaton {
             } else {
                 search.reject(candidate.atomCause[objection]);
             }
+        }
+        if (oversizeChoice != Circuit.NONE) {
+            return chooseOversizeCandidate(seed, leniency, step);
         }
         if ((rivalsUndecided || search.gaveUp()) && giveUp(seed, step)) {
             return true;
@@ -401,22 +409,40 @@ final class SearchAutomaton implements Automaton {
         return false;
     }
 
+    /** Describes a candidate that has no failure. Returns false if it is no step, and gives it a failure if it is too large. */
     private boolean describe(Step step) {
-        Colouring.Failure failure = search.colouring.failure;
-        if (failure != null) {
-            return effects.setAside(search.flow, failure, step);
-        }
-        if (effects.describe(search.flow, step)) {
+        Colouring candidate = search.colouring;
+        if (candidate.failure != null || effects.describe(search.flow, step)) {
             return true;
         }
-        return effects.isTooLarge(search.flow, step) && (effects.refuseAsTooLarge(search.flow, step) || passOver(step));
+        if (effects.isTooLarge(search.flow, step)) {
+            candidate.failure =
+                    Failure.tooLarge(Circuit.NONE, new Step.Fault("", Effects.whyTooLarge(search.flow, step)));
+        }
+        return candidate.failure != null;
     }
 
-    private boolean passOver(Step step) {
-        OversizeSteps passedOver = Objects.requireNonNullElseGet(oversize, () -> new OversizeSteps(circuit));
-        passedOver.add(step, seen, Effects.whyTooLarge(search.flow, step));
-        oversize = passedOver;
-        return false;
+    /**
+     * Describes what happens in place of an allowed candidate that has a failure, or returns false if nothing does.
+     *
+     * @param seed none if the search began elsewhere
+     */
+    private boolean settle(int seed, Step step) {
+        Failure failure = search.colouring.failure;
+        if (failure != null && failure.verdict() == Failure.Verdict.TOO_LARGE) {
+            failure = OversizeSteps.verdict(search.flow, effects, seed, failure.fault());
+            search.colouring.failure = failure;
+            if (failure.verdict() == Failure.Verdict.GOES && !hasNoSmallerStep) {
+                oversizeChoice = search.colouring.mode[seed];
+                return false;
+            }
+            if (!failure.suspects().isEmpty()) {
+                OversizeSteps passedOver = Objects.requireNonNullElseGet(oversize, () -> new OversizeSteps(circuit));
+                passedOver.add(search.flow, step, seen, failure.fault().error());
+                oversize = passedOver;
+            }
+        }
+        return failure == null || effects.settle(search.flow, failure, step);
     }
 
     private void addReasons(Judge verdict, boolean maySieve, Step step) {
@@ -509,11 +535,6 @@ final class SearchAutomaton implements Automaton {
         }
 
         @Override
-        public List<Value> sample(int end) {
-            return ends.sample(end);
-        }
-
-        @Override
         public int cellRoom(int end) {
             return ends.cellRoom(end);
         }
@@ -561,11 +582,6 @@ final class SearchAutomaton implements Automaton {
         @Override
         public @Nullable Value cell(int end) {
             return ends.cell(end);
-        }
-
-        @Override
-        public boolean hasFirstContent(int end) {
-            return ends.hasFirstContent(end);
         }
     }
 }

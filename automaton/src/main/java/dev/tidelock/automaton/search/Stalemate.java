@@ -80,7 +80,7 @@ final class Stalemate {
     }
 
     private boolean describe(Step step) {
-        Colouring.Failure failure = search.colouring.failure;
-        return failure == null ? effects.describe(search.flow, step) : effects.setAside(search.flow, failure, step);
+        Failure failure = search.colouring.failure;
+        return failure == null ? effects.describe(search.flow, step) : effects.settle(search.flow, failure, step);
     }
 }

@@ -3,11 +3,11 @@ package dev.tidelock.automaton.search;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A step that the automaton found, told by its effect on ends. It is overwritten by the next search. */
@@ -17,6 +17,9 @@ public final class Step {
 
     /** The source of an expression, and how it failed. */
     public record Fault(String expression, String error) {}
+
+    /** A step that failed on the items of these buffers and cells, though none is shown to be at fault. So they all stay. */
+    public record Blockage(List<Integer> ends, boolean refusedPut, Fault fault) {}
 
     record Option(int end, Value item) {}
 
@@ -30,10 +33,10 @@ public final class Step {
     private final IntList undecided = new IntList();
     private final Map<Integer, Value> options = new HashMap<>(0);
     private final List<@Nullable Sieve> sieves = new ArrayList<>(0);
+    private final Set<Blockage> blockages = new LinkedHashSet<>(0);
     private boolean wantsOptions;
     private boolean proposal;
     private @Nullable String refusal;
-    private @Nullable BitSet toSample;
     private @Nullable Fault fault;
     private long mostGivenBytes = MOST_BYTES;
 
@@ -144,11 +147,6 @@ public final class Step {
         return refusal;
     }
 
-    /** For a {@link #refusal}: the sources whose {@linkplain Ends#sample samples} could show that another item is at fault. */
-    public IntStream sourcesToSample() {
-        return toSample == null ? IntStream.empty() : toSample.stream();
-    }
-
     /** If not null, the step moves the item of its first use to the dead letters, which are its second. */
     public @Nullable Fault fault() {
         return fault;
@@ -157,6 +155,23 @@ public final class Step {
     /** If no step was found: the take ports that may have one all the same, since their search ran past its limit. */
     public int[] undecidedTakes() {
         return undecided.toArray();
+    }
+
+    /** Those that searches have come across since this was last asked, whether or not they found a step. */
+    public List<Blockage> takeBlockages() {
+        if (blockages.isEmpty()) {
+            return List.of();
+        }
+        List<Blockage> met = List.copyOf(blockages);
+        blockages.clear();
+        return met;
+    }
+
+    void meet(Failure failure) {
+        if (!failure.suspects().isEmpty()) {
+            blockages.add(
+                    new Blockage(failure.suspects().stream().sorted().toList(), !failure.waits(), failure.fault()));
+        }
     }
 
     void leaveUndecided(int take) {
@@ -209,8 +224,7 @@ public final class Step {
         fault = found;
     }
 
-    void refuse(String cause, BitSet sources) {
-        toSample = sources;
+    void refuse(String cause) {
         refusal = cause;
     }
 }

@@ -7,6 +7,7 @@ import dev.tidelock.compiler.place.AtomPlaces;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Connector.Channel;
 import dev.tidelock.model.Connector.Port;
+import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import java.util.ArrayList;
@@ -127,7 +128,10 @@ final class Diagram {
 
     private static String label(Primitive primitive) {
         return switch (primitive) {
-            case Primitive.Filter filter -> "if " + filter.expression();
+            case Primitive.Filter filter ->
+                Expectations.testIn(filter.expression())
+                        .map(test -> "expect " + test)
+                        .orElse("if " + filter.expression());
             case Primitive.Transformer transformer -> "= " + transformer.expression();
             case Primitive.Fifo fifo ->
                 "fifo<" + fifo.capacity() + ">" + (fifo.initial().isEmpty() ? "" : " full");

@@ -104,11 +104,6 @@ public final class Buffers {
         halves.values().forEach(BufferHalf::resume);
     }
 
-    /** This part's end of a split buffer. */
-    public BufferEnd endOfHalf(String buffer) {
-        return half(buffer).end;
-    }
-
     private BufferHalf half(String buffer) {
         return requireNonNull(halves.get(buffer));
     }

@@ -138,7 +138,7 @@ public final class Stocks {
             } else if (stored == null) {
                 return null;
             } else if (move.total() == Move.INTO_CELL) {
-                run.add(List.of(EndStore.filling(move.end(), open(Objects.requireNonNull(move.letter())), true)));
+                run.add(List.of(EndStore.filling(move.end(), open(Objects.requireNonNull(move.letter())), 0)));
             } else if (stored.keyed() != null) {
                 run.add(stored.keyed().describeFor(move.end()));
             } else if (move.kind().port() && move.end() == Move.NO_END) {

@@ -6,13 +6,13 @@ import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.DeadLetter;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +79,8 @@ public abstract class LiveEnd {
     public int pastReasons;
 
     public boolean broken;
+    /** Operators' orders to set its item aside, which wait for the rounds that hold it. No further round may begin. */
+    public int removals;
 
     /** Whether a request has come or gone while it was a reason, since it last was one for a step that happened. */
     public boolean unstable;
@@ -96,8 +98,6 @@ public abstract class LiveEnd {
 
     /** The number of the last round to hold the end. */
     public long lastRound;
-
-    private @Nullable Sample sample;
 
     // Kept by the region's offers.
     public final List<Lane> unreportedLanes = new ArrayList<>(0);
@@ -142,19 +142,9 @@ public abstract class LiveEnd {
     /** A cell's content, whatever rounds in flight will make of it. */
     public abstract @Nullable Value settledContent();
 
-    /** As {@link #hasFirstContent}, of the {@link #settledContent}. */
-    public boolean hasSettledFirstContent() {
-        return false;
-    }
-
-    /** See {@link Ends#hasFirstContent}. */
-    public boolean hasFirstContent() {
-        return hasSettledFirstContent() && Objects.equals(content(), settledContent());
-    }
-
     /** Whether no step may use the end, for a cause other than its lanes and its owner. */
     public boolean isBlocked() {
-        return broken || isOutOfService();
+        return broken || removals > 0 || isOutOfService();
     }
 
     /** Whether it would be blocked even if the rounds that hold it had let go. */
@@ -216,16 +206,17 @@ public abstract class LiveEnd {
         return uses > 0 ? heldContent : settledContent();
     }
 
-    /** See {@link Ends#sample}. */
-    public List<Value> sampledItems() {
-        return sample == null ? List.of() : sample.items();
-    }
-
-    public Sample sample() {
-        if (sample == null) {
-            sample = new Sample(this);
-        }
-        return sample;
+    /** What that step gives to the dead letters for this buffer's first free item, or this cell's. */
+    public Value letter(Value item, String expression, String error, long stepId) {
+        var cause = new DeadLetter.Cause(
+                definition.name(),
+                expression,
+                error,
+                region.context.epochMillis(),
+                stepId,
+                region.part.deployment(),
+                first == null ? null : first.cursor);
+        return new DeadLetter(item, cause).seal();
     }
 
     /** See {@link Ends#groupRoom}. Any thread may ask, and then gets only a guess. */

@@ -52,11 +52,6 @@ public abstract class OwnEnd extends LiveEnd {
     }
 
     @Override
-    public boolean hasSettledFirstContent() {
-        return store.hasFirstContent();
-    }
-
-    @Override
     public @Nullable Chain knownOwner() {
         return owner;
     }

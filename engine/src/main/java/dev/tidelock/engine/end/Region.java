@@ -44,9 +44,6 @@ public abstract class Region {
     public final boolean emptiesBuffers;
     public final Piece own;
 
-    /** Whether its puts may be on their way into a buffer or a cell. */
-    public final boolean mayStoreItems;
-
     /** Whether a step may rely on what its ends lack. */
     public final boolean needsReasons;
 
@@ -74,10 +71,6 @@ public abstract class Region {
         this.emptiesBuffers = fragment.ends().stream().anyMatch(end -> end.kind() == End.Kind.POP);
         this.own = new Piece(fragment, List.of(fragment.shard()), null);
         this.firstEnd = firstEnd;
-        this.mayStoreItems = !fragment.cuts().isEmpty()
-                || fragment.ends().stream()
-                        .anyMatch(end -> end.kind() == End.Kind.CELL
-                                || (end.kind() == End.Kind.PUSH && end.node() != End.NO_NODE));
         this.hasRivalWriters = !fragment.cuts().isEmpty() || hasSeveral(fragment, End.Kind.PUT);
         this.hasRivalReaders = !fragment.cuts().isEmpty()
                 || (hasSeveral(fragment, End.Kind.TAKE)
@@ -187,9 +180,6 @@ public abstract class Region {
             default -> false;
         };
     }
-
-    /** Has the source's {@link Sample} renewed, now or in later turns. */
-    public void renewSample(LiveEnd source) {}
 
     /** Whether an item's content can decide if it has a step. */
     public boolean readsItems() {

@@ -175,16 +175,6 @@ public final class KeyedBuffer extends Region {
         listing.collect();
     }
 
-    /** The hidden end by which it reads an input's queue. */
-    public BufferEnd inlet(int input) {
-        return hiddenEnds.get(1 + input);
-    }
-
-    /** Items before this index of an input's queue may have left the buffer already. */
-    public long firstUnbegun() {
-        return kind instanceof Jobs ? table.cursor : 0;
-    }
-
     /** From 0 to 1. It counts as full while its table has no memory. */
     public double fullness() {
         return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());

@@ -106,6 +106,7 @@ final class Finder {
                 step.propose(true);
                 boolean found = view.automaton.next(step, allowance);
                 place.leave();
+                view.blockages.collect(view, view, step);
                 if (!found) {
                     refuseUndecided();
                 }
@@ -177,6 +178,9 @@ final class Finder {
             place.leave();
         }
         foundNone = !woken && !unchecked && found != null;
+        if (found != null && !cancelled) {
+            view.blockages.collect(view, requireNonNull(snapshot), step);
+        }
         if (found != null && !unchecked && !cancelled && region.part.isRunning()) {
             refuseUndecided();
         }

@@ -7,7 +7,6 @@ import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.link.Wire;
 import dev.tidelock.engine.proto.Messages;
-import dev.tidelock.engine.store.EndStore;
 import dev.tidelock.engine.store.Ring;
 import dev.tidelock.engine.turn.Chain;
 import dev.tidelock.model.End;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class MirrorEnd extends LiveEnd {
     private final Map<Integer, MirrorLane> lanes = new LinkedHashMap<>();
     private @Nullable Value content;
-    private boolean firstContent;
     private @Nullable Chain offeredOwner;
     private boolean blocked = true;
     private boolean settling;
@@ -83,7 +81,6 @@ final class MirrorEnd extends LiveEnd {
         heldFromBefore &= region.part.self.equals(offeredOwner);
         if (offer.getContentChanged()) {
             content = offer.hasContent() ? Wire.offeredValue(offer.getContent()) : null;
-            firstContent = offer.getFirstContent();
             contentUnreported = true;
         }
         for (Messages.LaneOffer laneOffer : offer.getLanesList()) {
@@ -121,7 +118,6 @@ final class MirrorEnd extends LiveEnd {
             lane.moveTo(use.lastIndex() + 1);
             lane.refresh();
         } else if (kind() == End.Kind.CELL) {
-            firstContent = EndStore.isFirstAfter(content, firstContent, use.value());
             content = use.value();
         }
     }
@@ -139,11 +135,6 @@ final class MirrorEnd extends LiveEnd {
     @Override
     public @Nullable Value settledContent() {
         return content;
-    }
-
-    @Override
-    public boolean hasSettledFirstContent() {
-        return firstContent;
     }
 
     @Override
@@ -270,9 +261,6 @@ final class MirrorEnd extends LiveEnd {
 
         void update(Messages.LaneOffer offer) {
             boolean servedByOthers = isFree() && offer.getPosition() > cursor;
-            if (offer.getLimit() < limit) {
-                noteUnserved();
-            }
             limit = offer.getLimit();
             lanesWithMore += Boolean.compare(offer.getMore(), more);
             more = offer.getMore();
@@ -289,9 +277,6 @@ final class MirrorEnd extends LiveEnd {
                     items.set(index, Wire.offeredValue(item));
                 }
                 index++;
-            }
-            if (offer.getClosing() > 0) {
-                noteUnserved();
             }
             refresh();
             if (servedByOthers && isFree()) {
@@ -319,12 +304,6 @@ final class MirrorEnd extends LiveEnd {
             if (isFree() && (ticket < since || since == stampedSince)) {
                 stampedSince = ticket;
                 dateTo(ticket);
-            }
-        }
-
-        private void noteUnserved() {
-            if (kind() == End.Kind.PUT && limit > position()) {
-                sample().noteUnserved(item(position()));
             }
         }
 

@@ -1,17 +1,14 @@
 package dev.tidelock.engine.negotiate;
 
-import dev.tidelock.automaton.search.Automaton;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.commit.CommitProtocol;
-import dev.tidelock.engine.end.Aside;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import dev.tidelock.engine.end.Piece;
 import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.proto.Messages;
-import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -163,25 +160,9 @@ public final class Negotiation {
         Inquiry.start(region, view(), end, answer);
     }
 
-    /** Tells, in a later turn, the sink's {@link Automaton#arrivals} and their sources. */
-    public void findArrivals(LiveEnd sink, BiConsumer<List<Value>, List<LiveEnd>> answer) {
-        View seen = view();
-        int index = sink.viewIndex;
-        if (index < 0) {
-            answer.accept(List.of(), List.of());
-            return;
-        }
-        Snapshot ends = new Snapshot(seen);
-        new Aside<Automaton.Arrivals>(
-                        patience -> seen.automaton.arrivals(index, ends, patience),
-                        found -> answer.accept(
-                                found == null ? List.of() : found.items(),
-                                found == null
-                                        ? List.of()
-                                        : found.sources().stream()
-                                                .mapToObj(seen::end)
-                                                .toList()))
-                .start(region);
+    /** Those that the searches here have met, and whose items are still where they were. */
+    public List<PartReport.Blockage> blockages() {
+        return view == null ? List.of() : view.blockages.standing();
     }
 
     public void report(LiveEnd end) {

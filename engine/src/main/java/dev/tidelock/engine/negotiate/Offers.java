@@ -249,7 +249,7 @@ final class Offers {
         }
         if (end.kind() == End.Kind.CELL && end.contentUnreported) {
             end.contentUnreported = false;
-            offer.setContentChanged(true).setFirstContent(end.hasSettledFirstContent());
+            offer.setContentChanged(true);
             hurry(Urgency.NOW);
             Value content = end.settledContent();
             if (content != null) {

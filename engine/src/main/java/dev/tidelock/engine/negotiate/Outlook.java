@@ -64,9 +64,4 @@ class Outlook implements Ends {
     public @Nullable Value cell(int end) {
         return view.cell(end);
     }
-
-    @Override
-    public boolean hasFirstContent(int end) {
-        return view.hasFirstContent(end);
-    }
 }

@@ -80,9 +80,7 @@ final class Planner {
         while (view.finder.next(coordinator.wantsOptions())) {
             if (view.attempts.admit(view.finder.step)) {
                 view.automaton.accept();
-                if (view.finder.step.refusal() != null) {
-                    view.finder.step.sourcesToSample().mapToObj(view::end).forEach(region::renewSample);
-                }
+                view.blockages.noteStep(view, view.finder.step);
                 return true;
             }
         }
@@ -161,20 +159,7 @@ final class Planner {
         Value value = step.value(use);
         Step.Fault fault = step.fault();
         if (value != null && fault != null && use > 0) {
-            LiveEnd origin = view.end(step.end(0));
-            Lane items = end.region.context.host.level() < 2 ? null : origin.first();
-            long now = end.region.context.epochMillis();
-            return new DeadLetter(
-                            value,
-                            new DeadLetter.Cause(
-                                    origin.definition.name(),
-                                    fault.expression(),
-                                    fault.error(),
-                                    now,
-                                    stepId,
-                                    end.region.part.store.part().deployment(),
-                                    items == null ? null : items.cursor))
-                    .seal();
+            return view.end(step.end(0)).letter(value, fault.expression(), fault.error(), stepId);
         }
         return value != null && end.opensLetters ? DeadLetter.open(value).item() : value;
     }

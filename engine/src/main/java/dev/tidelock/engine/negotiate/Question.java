@@ -34,20 +34,14 @@ record Question(int port, Ends ends, IntPredicate expected) {
         for (Value item; ready && kind.source() && (item = ends.item(end, items.size())) != null; ) {
             items.add(item);
         }
-        return new State(
-                ready,
-                ends.certain(end),
-                items,
-                ready && kind == End.Kind.CELL ? ends.cell(end) : null,
-                ends.hasFirstContent(end));
+        return new State(ready, ends.certain(end), items, ready && kind == End.Kind.CELL ? ends.cell(end) : null);
     }
 
     private record State(
             boolean ready,
             boolean certain,
             List<Value> items,
-            @Nullable Value content,
-            boolean firstContent) {}
+            @Nullable Value content) {}
 
     private record Copy(List<State> states) implements Ends {
         @Override
@@ -79,11 +73,6 @@ record Question(int port, Ends ends, IntPredicate expected) {
         @Override
         public @Nullable Value cell(int end) {
             return states.get(end).content();
-        }
-
-        @Override
-        public boolean hasFirstContent(int end) {
-            return states.get(end).firstContent();
         }
     }
 }

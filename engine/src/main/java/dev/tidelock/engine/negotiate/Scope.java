@@ -223,10 +223,5 @@ final class Scope {
         public @Nullable Value cell(int end) {
             return super.cell(end + ownEnds);
         }
-
-        @Override
-        public boolean hasFirstContent(int end) {
-            return super.hasFirstContent(end + ownEnds);
-        }
     }
 }

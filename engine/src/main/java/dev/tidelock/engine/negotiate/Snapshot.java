@@ -32,9 +32,7 @@ final class Snapshot implements Ends {
             boolean free,
             long since,
             List<Head> heads,
-            List<Value> sample,
             @Nullable Value cell,
-            boolean firstContent,
             int cellRoom) {}
 
     private final View view;
@@ -114,16 +112,6 @@ final class Snapshot implements Ends {
         return states.get(end).cell();
     }
 
-    @Override
-    public boolean hasFirstContent(int end) {
-        return states.get(end).firstContent();
-    }
-
-    @Override
-    public List<Value> sample(int end) {
-        return states.get(end).sample();
-    }
-
     Lane lane(int source, int choice) {
         return states.get(source).heads().get(choice).lane();
     }
@@ -195,9 +183,7 @@ final class Snapshot implements Ends {
                 !view.drops(index),
                 view.since(index),
                 heads,
-                view.sample(index),
                 content(index),
-                view.hasFirstContent(index),
                 view.cellRoom(index));
     }
 

@@ -26,6 +26,7 @@ final class View implements Ends {
     final Attempts attempts;
     final Survey survey;
     final Waits waits;
+    final Blockages blockages = new Blockages();
 
     final List<LiveEnd> bufferEnds;
 
@@ -177,17 +178,7 @@ final class View implements Ends {
     }
 
     @Override
-    public List<Value> sample(int end) {
-        return ends[end].sampledItems();
-    }
-
-    @Override
     public @Nullable Value cell(int end) {
         return ends[end].content();
-    }
-
-    @Override
-    public boolean hasFirstContent(int end) {
-        return ends[end].hasFirstContent();
     }
 }

@@ -387,7 +387,6 @@ public final class ClientLane extends Lane {
         request.remove(session);
         boolean revived = timeouts.afterLeaving(request);
         if (request.sessions().isEmpty() && request.seq >= cursor) {
-            noteUnserved(request);
             drop(request.seq);
             refresh();
             forgetIfBlank();
@@ -396,12 +395,6 @@ public final class ClientLane extends Lane {
         }
         if (durable != null) {
             durable.changed(request.seq);
-        }
-    }
-
-    void noteUnserved(Request request) {
-        if (request.value != null && port.region.mayStoreItems) {
-            port.sample().noteUnserved(request.value);
         }
     }
 

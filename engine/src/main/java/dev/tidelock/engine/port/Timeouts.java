@@ -283,7 +283,6 @@ final class Timeouts {
             if (first.isShared() && !context.cancellations.take(sweepAgain)) {
                 return;
             }
-            lane.noteUnserved(first);
             refuseFirst(first.fingerprint);
         }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.tidelock.engine.PartMemory;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
@@ -63,7 +64,6 @@ final class AssembledPart {
     private final Buffers buffers;
     private final Set<Integer> gone = new HashSet<>(0);
     private @Nullable WorkTrails trails;
-    private @Nullable Sampler sampler;
 
     AssembledPart(LivePart live, PartMemory partMemory, boolean halted) {
         this.live = live;
@@ -101,6 +101,12 @@ final class AssembledPart {
 
     AssembledRegion region(int id) {
         return requireNonNull(regions.get(id));
+    }
+
+    List<PartReport.Blockage> blockages() {
+        return regions.values().stream()
+                .flatMap(region -> region.blockages().stream())
+                .toList();
     }
 
     List<OwnEnd> ends() {
@@ -301,7 +307,6 @@ final class AssembledPart {
         switch (message.getBodyCase()) {
             case TIME -> live.clock.receive(neighbour, message.getTime());
             case REVISION -> live.revisions.receive(neighbour, message.getRevision());
-            case SAMPLING -> sampler().receive(message.getRegion(), message.getSampling());
             case WORK_TRAIL -> trails().receive(message.getWorkTrail());
             case WORK_REPORT -> trails().receive(message.getWorkReport());
             case BODY_NOT_SET -> {}
@@ -313,13 +318,6 @@ final class AssembledPart {
 
     private Stream<AssembledRegion> cutRegions() {
         return regions.values().stream().filter(Region::isCut);
-    }
-
-    private Sampler sampler() {
-        if (sampler == null) {
-            sampler = new Sampler(live, regions, keyed, buffers);
-        }
-        return sampler;
     }
 
     private WorkTrails trails() {
@@ -338,8 +336,7 @@ final class AssembledPart {
         Map<String, Buffer> definitions = new HashMap<>();
         store.part().buffers().forEach(buffer -> definitions.put(buffer.name(), buffer));
         for (Fragment fragment : store.part().fragments()) {
-            AssembledRegion region = new AssembledRegion(
-                    live, fragment, ends.size(), source -> sampler().renew(source));
+            AssembledRegion region = new AssembledRegion(live, fragment, ends.size());
             regions.put(region.id, region);
             fragment.ends().forEach(end -> addEnd(region, definitions));
             Folding.apply(region);

@@ -1,5 +1,6 @@
 package dev.tidelock.engine.shard;
 
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.commit.CommitProtocol;
 import dev.tidelock.engine.commit.Topology;
 import dev.tidelock.engine.end.Lane;
@@ -14,7 +15,6 @@ import dev.tidelock.model.Fragment;
 import dev.tidelock.model.Primitive;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +25,11 @@ import org.jspecify.annotations.Nullable;
  * ends are ready for the first time. Most regions of a wide connector are pipes, and those three are most of their memory.
  */
 final class AssembledRegion extends Region implements Topology {
-    private final Consumer<LiveEnd> sampler;
     private @Nullable CommitProtocol commit;
     private @Nullable Negotiation negotiation;
 
-    AssembledRegion(LivePart part, Fragment fragment, int firstEnd, Consumer<LiveEnd> sampler) {
+    AssembledRegion(LivePart part, Fragment fragment, int firstEnd) {
         super(part, fragment, firstEnd);
-        this.sampler = sampler;
         if (!isPipe(fragment)) {
             var _ = negotiation();
         }
@@ -108,9 +106,8 @@ final class AssembledRegion extends Region implements Topology {
         }
     }
 
-    @Override
-    public void renewSample(LiveEnd source) {
-        sampler.accept(source);
+    List<PartReport.Blockage> blockages() {
+        return negotiation == null ? List.of() : negotiation.blockages();
     }
 
     @Override

@@ -42,7 +42,8 @@ final class Inspection {
                 part.ends().stream()
                         .filter(end -> !(end.region instanceof KeyedBuffer))
                         .map(end -> report(part, end))
-                        .toList());
+                        .toList(),
+                part.blockages());
     }
 
     static void why(AssembledRegion region, int shard, End.Kind kind, String name, Consumer<Explanation> answer) {

@@ -10,6 +10,7 @@ import dev.tidelock.engine.Caller;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Delivery;
 import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.FirstItem;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Mover;
 import dev.tidelock.engine.Opening;
@@ -581,6 +582,16 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
             }
         }
         return false;
+    }
+
+    @Override
+    public void firstItem(long deployment, String holder, Consumer<FirstItem> saved) {
+        FirstItems.order(context, parts.get(deployment), holder, null, saved);
+    }
+
+    @Override
+    public void setAside(long deployment, String holder, String id, Consumer<FirstItem> saved) {
+        FirstItems.order(context, parts.get(deployment), holder, id, saved);
     }
 
     @Override

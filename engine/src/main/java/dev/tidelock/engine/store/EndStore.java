@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable state behind one end: a port's ledgers, a buffer's items or a cell's content. */
 public final class EndStore {
-    /** As the fingerprint of a use that rebuilds a cell, where release 0.4.0 ignores it. */
-    private static final long FIRST_CONTENT = 1;
 
     private final int index;
     private final End end;
@@ -32,7 +30,7 @@ public final class EndStore {
     KeyedStore keyed;
 
     private @Nullable Value content;
-    private boolean firstContent;
+    private long contentStep;
     private Effect.@Nullable Credit credit;
 
     /** The first of {@link #ledgers}, which at most ports is the only one. A look-up costs three cache misses. */
@@ -143,19 +141,14 @@ public final class EndStore {
         return content;
     }
 
-    /** Whether a step put the content into the empty cell, and none has changed it. */
-    public boolean hasFirstContent() {
-        return firstContent;
+    /** The step that last changed a cell, which tells equal contents apart. It is 0 or 1 if that is not known. */
+    public long contentStep() {
+        return contentStep;
     }
 
-    /** Sets a cell other than by a step. */
-    public static Effect.Use filling(int cell, @Nullable Value content, boolean first) {
-        return new Effect.Use(cell, 0, 0, first ? FIRST_CONTENT : 0, content, null);
-    }
-
-    /** Whether a cell {@linkplain #hasFirstContent has its first content} after a step. */
-    public static boolean isFirstAfter(@Nullable Value content, boolean first, @Nullable Value next) {
-        return next != null && (content == null || (first && next.equals(content)));
+    /** Sets a cell other than by a step. Its {@link #contentStep} goes where release 0.5.0 reads only a 1, which is no step's id. */
+    public static Effect.Use filling(int cell, @Nullable Value content, long contentStep) {
+        return new Effect.Use(cell, 0, 0, contentStep, content, null);
     }
 
     /** Whether this is a cell with a content that a new deployment would not start with. */
@@ -188,7 +181,7 @@ public final class EndStore {
                     out.accept(credit);
                 }
             }
-            case CELL -> out.accept(filling(index, content, firstContent));
+            case CELL -> out.accept(filling(index, content, contentStep));
         }
     }
 
@@ -273,7 +266,7 @@ public final class EndStore {
             case PUSH -> items.add(requireNonNull(value));
             case POP -> items.dropBefore(items.start() + 1);
             case CELL -> {
-                firstContent = step == 0 ? fingerprint == FIRST_CONTENT : isFirstAfter(content, firstContent, value);
+                contentStep = step == 0 ? fingerprint : Objects.equals(content, value) ? contentStep : step;
                 replaceContent(value);
             }
         }

@@ -60,8 +60,8 @@ class StoredFormatsTest {
                     .isNotNull();
         }
         Store expected = Samples.store(version);
-        // Those releases did not record that a cell has its first content, so it counts as a total.
-        expected.part(2).ends().get(4).use(EndStore.filling(4, Samples.BYTES, false));
+        // Those releases did not record the step that filled a cell.
+        expected.part(2).ends().get(4).use(EndStore.filling(4, Samples.BYTES, 0));
         assertThat(store.parts().stream().map(StoredFormatsTest::contents))
                 .containsExactlyInAnyOrderElementsOf(expected.parts().stream()
                         .map(StoredFormatsTest::contents)
@@ -69,9 +69,9 @@ class StoredFormatsTest {
     }
 
     @Test
-    void aCopyKnowsThatACellHasItsFirstContent() {
-        assertThat(Samples.store(Format.VERSION).copy().part(2).ends().get(4).hasFirstContent())
-                .isTrue();
+    void aCopyKnowsTheStepThatFilledACell() {
+        assertThat(Samples.store(Format.VERSION).copy().part(2).ends().get(4).contentStep())
+                .isEqualTo(102);
     }
 
     @Test

@@ -264,11 +264,6 @@ final class ProgressOracle {
             return ends.get(index).content();
         }
 
-        @Override
-        public boolean hasFirstContent(int index) {
-            return ends.get(index).hasFirstContent();
-        }
-
         /** The number of a buffer's first item, or of its first free place. */
         long position(int index) {
             EndStore stored = ends.get(index);

@@ -67,7 +67,6 @@ class LargeItemsTest {
         assertThat(letters.completions()).isOne();
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void butNotIfARouterOffersItASmallerStep() {
         Lockstep cluster = new Lockstep("""
@@ -80,7 +79,7 @@ class LargeItemsTest {
         cluster.open("in").putAll(List.of(text(1_000_000), text(1_000_000)));
         cluster.run(100);
 
-        assertThatThrownBy(() -> assertThat(plain.completions()).isEqualTo(2)).isInstanceOf(AssertionError.class);
+        assertThat(plain.completions()).isEqualTo(2);
     }
 
     private static int takenWithoutRoot(String isFar, int count) {

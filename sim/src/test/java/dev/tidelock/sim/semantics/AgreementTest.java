@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The planner and the automaton against the reference semantics. */
@@ -28,6 +29,10 @@ class AgreementTest {
     private static final int CASES = 5_000;
     private static final int ROUNDS = 12;
     private static final int OTHER_WORLDS = 6;
+    private static final List<Value> PARTNERS = Stream.of(
+                    "0", "1", "2", "1.0", "\"1\"", "[1]", "{\"n\":1}", "true", "null")
+            .map(Value::json)
+            .toList();
 
     private final Cases cases = new Cases();
 
@@ -241,6 +246,13 @@ class AgreementTest {
                 assertThat(reference.deadLetters(world.state()))
                         .as("%s", world)
                         .contains(world.deployment().buffer(first.name()));
+                assertThat(reference.failsBesideEveryPartner(
+                                world.state(),
+                                world.pending(),
+                                world.deployment().buffer(first.name()),
+                                PARTNERS))
+                        .as("the letter's item is at fault by itself in %s", world)
+                        .isTrue();
             }
             checkRestCouldFire(world, first);
         } else {
@@ -276,8 +288,8 @@ class AgreementTest {
     private void checkIdle(World world, int region) {
         cases.count("idle");
         List<Effect> connected = allowed(world, region, true);
-        if (!onlyNothing(connected, world)
-                || (connected.isEmpty() && !onlyNothing(allowed(world, region, false), world))) {
+        if (!onlyNothing(due(world, region, true), world)
+                || (connected.isEmpty() && !onlyNothing(due(world, region, false), world))) {
             throw new AssertionError("idle in %s%nwhich allows %s".formatted(world, allowed(world, region, false)));
         }
     }
@@ -289,6 +301,16 @@ class AgreementTest {
     private static List<Effect> allowed(World world, int region, boolean connectedOnly) {
         return world.deployment().reference.steps(world.state(), world.pending()).stream()
                 .filter(step -> step.region() == region && (step.connected() || !connectedOnly))
+                .map(step -> new Effect(step.served(), step.next()))
+                .toList();
+    }
+
+    /** Those that are allowed, and lose nothing to a failure. */
+    private static List<Effect> due(World world, int region, boolean connectedOnly) {
+        Reference reference = world.deployment().reference;
+        return reference.steps(world.state(), world.pending()).stream()
+                .filter(step -> step.region() == region && (step.connected() || !connectedOnly))
+                .filter(step -> !reference.losesToAFailure(world.state(), world.pending(), step))
                 .map(step -> new Effect(step.served(), step.next()))
                 .toList();
     }

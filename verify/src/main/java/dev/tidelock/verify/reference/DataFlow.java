@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives values to the flowing wires of a transition, starting from their origins. */
 final class DataFlow {
+    private final Tables setting;
     private final Wiring wiring;
     private final State before;
     private final List<Request> requests;
@@ -34,7 +35,13 @@ final class DataFlow {
     private State next;
     private boolean failed;
 
+    /** If not null, it stands in for every item but that of one buffer. */
+    private @Nullable Value partner;
+
+    private int ownBuffer;
+
     DataFlow(Tables setting, List<Table> tables, Transition transition) {
+        this.setting = setting;
         wiring = setting.wiring();
         before = setting.state();
         requests = setting.requests();
@@ -77,6 +84,14 @@ final class DataFlow {
         return Optional.of(new Step(region, flow, values, nodes, served(flow), parts, next));
     }
 
+    /** The same flow, with that item at every other source and in every cell that is not empty. */
+    DataFlow withPartner(int buffer, Value item) {
+        DataFlow other = new DataFlow(setting, tables, transition);
+        other.ownBuffer = buffer;
+        other.partner = item;
+        return other;
+    }
+
     /** Whether it is no candidate because an expression fails. */
     boolean fails() {
         return candidate().isEmpty() && failed;
@@ -105,6 +120,11 @@ final class DataFlow {
     }
 
     private @Nullable Value output(Table table, Row row, int output) throws ExpressionFailure {
+        if (partner != null
+                && (table.role() == Table.Role.PORT
+                        || (table.role() == Table.Role.POP && table.channel() != ownBuffer))) {
+            return partner;
+        }
         Value input = input(table);
         return switch (table.role()) {
             case PORT -> requests.get(row.choice()).value();
@@ -146,7 +166,10 @@ final class DataFlow {
     }
 
     private RuleScope scope(Table table) {
-        return new RuleScope(input -> values.get(table.wires().get(input)), cell -> before.cell(table.channel(), cell));
+        return new RuleScope(input -> values.get(table.wires().get(input)), cell -> {
+            Value content = before.cell(table.channel(), cell);
+            return content == null || partner == null ? content : partner;
+        });
     }
 
     /** Applies a row's effect, and says whether its conditions hold. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a step may be, worked out in the most direct way: the whole product of each region's colouring tables, with
@@ -102,6 +103,35 @@ public final class Reference {
                 .filter(transition -> transition.flow().stream().anyMatch(wire -> wiring.node(wire) == node))
                 .anyMatch(transition -> new DataFlow(setting, tables, transition).fails()
                         && (waived || !passesOverPriority(transition.flow(), candidates, tables)));
+    }
+
+    /** Whether the step loses an item only because an expression fails where it would pass. A server holds such a step back. */
+    public boolean losesToAFailure(State state, Collection<Request> pending, Step step) {
+        return channels(primitive -> primitive instanceof Primitive.Lossy)
+                .filter(lossy -> drops(step, lossy))
+                .anyMatch(lossy -> failingFlows(state, pending, wiring.outputs(lossy)[0])
+                        .findAny()
+                        .isPresent());
+    }
+
+    /**
+     * Whether a buffer's first item is at fault by itself: a ready flow fails on it, and would be no step with any of these items in place
+     * of all others.
+     */
+    public boolean failsBesideEveryPartner(State state, Collection<Request> pending, int buffer, List<Value> partners) {
+        return failingFlows(state, pending, wiring.outputs(buffer)[0])
+                .anyMatch(flow -> partners.stream()
+                        .allMatch(partner ->
+                                flow.withPartner(buffer, partner).candidate().isEmpty()));
+    }
+
+    private Stream<DataFlow> failingFlows(State state, Collection<Request> pending, int wire) {
+        Tables setting = new Tables(wiring, state, List.copyOf(pending));
+        List<Table> tables = setting.ofRegion(wiring.node(wire));
+        return Transition.product(tables).stream()
+                .filter(transition -> transition.flow().get(wire))
+                .map(transition -> new DataFlow(setting, tables, transition))
+                .filter(DataFlow::fails);
     }
 
     private List<Step> inEveryRegion(State state, Collection<Request> pending, boolean allowedOnly) {
