@@ -187,8 +187,8 @@ Check with `sim/seeds calm` and `timed`, which need no change, and with a test t
 
 | `deploy --patience` | Use it if |
 |---|---|
-| `1s`, the default | Nothing else applies. It [grows](growing-patience.md) for slow partners. |
-| More, up to `1m` | Partners are slow, and a request must not need several tries. |
+| `1s`, the default | Nothing else applies. |
+| More, up to `1m` | Partners come [further apart](patience.md#a-hard-limit) than that. |
 | Less | No step may stand still for longer. |
 | `0` | The number of steps matters more than who gets them. In a saturated ring, the nearest party may then get ten times the turns of another. |
 
@@ -220,6 +220,6 @@ that has that request is a new one. These cases add to the bound:
 
 Patience is for a step whose partners never wait together, and is best effort. Once a request has been passed at every end that it lacks, it waits for the rarest of them.
 All its step's ends are then kept from younger steps, for about twice the time that the others usually take. After a wait in vain, the next comes when its age has doubled.
-When its partners have met, a take [claims them for the next step](bugs/two-partner-take-starves.md).
+When a take's partners have met, [the search starts from it](bugs/two-partner-take-starves.md) before any younger source.
 After one that helped, later requests there claim the same ends at once, for a few round trips, so saturated rivals take equal turns.
 Likewise, a closing request waits one vote's time for a far port whose request has just been dismissed.

@@ -96,4 +96,4 @@ A second checker accepted the argument for a given-up site, and those for a clos
 | A false 412 | Keep erased names on disk. [Not built](twin-runs.md#what-was-weighed), but they are now [exact while memory lasts](bugs/new-name-gets-412.md). |
 | A bad item's good neighbour, after a failover | Save the expression's last success. |
 
-It also found that [growing patience](growing-patience.md) weakens the bound on waiting, and still does not end all starvation. Both are in the README.
+It also found that [growing patience](patience.md) weakens the bound on waiting, and still does not end all starvation. Both are in the README.

@@ -4,6 +4,7 @@
 Filters at site b give each item to `near`, also at b, or to `far` at site a. All items are for `near`, and no port
 outside b ever has a request. Two writers wait for a slow reader, with items of 1.5 MB. Site b is cut off, up to three
 times, and each time the reader must get another item within 8 s. With --control the items have 100 KB.
+With --costly the filters search each item for a pattern, which takes too long for a turn.
 """
 
 import threading
@@ -12,9 +13,10 @@ import time
 from harness.cluster import Verdict, background, first_wrong, now, options, require, run, say, until
 from harness.sites import Client, Sites, pins
 
-ARGS = options(control=False, bytes=1_500_000)
-BODY = """(in, other, far, near) {
-filter<"value.far">(in, f) sync(f, far) filter<"!value.far">(in, near) sync(other, far) }"""
+ARGS = options(control=False, costly=False, bytes=1_500_000)
+IS_FAR = "value.pad.matches('y+z')" if ARGS.costly else "value.far"
+BODY = f"""(in, other, far, near) {{
+filter<"{IS_FAR}">(in, f) sync(f, far) filter<"!{IS_FAR}">(in, near) sync(other, far) }}"""
 RULES = pins(a="far", c="other") + '- {nodes: "*", site: b, durability: site}\n'
 ITEM = {"far": False, "pad": "x" * (100_000 if ARGS.control else ARGS.bytes)}
 

@@ -1,4 +1,4 @@
-# A large item made steps within one site wait for another (fixed in part)
+# A large item made steps within one site wait for another
 
 **Found by** an independent model tester of the core (`faults/progress/large_item_needs_cut_site.py`).
 
@@ -17,7 +17,13 @@ that it had asked for, which changes nothing. It now waits for the loan. No test
 
 **Test.** `LargeItemsTest.localStepsNeedNoSilentRoot`. Its first version could not fail: with no take at the far port, the scripted root watched nothing.
 
-## What remains
+## Costly filters
 
-A costly filter, such as a pattern over 2 MB, still runs a question out (`LargeItemsTest.norIfTheirFiltersAreCostly`, expected to fail). So should over 8 MiB of new items in one look, though six writers of 2 MB did not.
-The cure is to answer aside. It was not built: the end must be kept from lower steps meanwhile, or those would starve the higher ones.
+A pattern over 2 MB still ran a sifting out, as did over 8 MiB of new items in one look. The item then counted as passing, and its end went up.
+
+**Fix.** Such items are judged on another thread (`NextItems`), and the end stays where it is meanwhile. A lower step that would use an item whose verdict is pending waits for that verdict, or it could starve the higher one.
+Only that item is kept back, so a stream of new ones cannot stop the port. A borrower's survey uses the same verdicts, and so hands a costly backlog back.
+
+**Tests.** `LargeItemsTest.norIfTheirFiltersAreCostly`, and `large_item_needs_cut_site --costly`. With six writers and a take every 50 ms the old code passed, which had hidden the 8 MiB. It fails with a take every 8 ms, so both paces are run.
+
+**Not built.** Running the whole survey on another thread. It reads and changes the live view. So a fragment that holds an end already, and whose survey runs out on something other than a sieve, still keeps the end until that survey ends in time.

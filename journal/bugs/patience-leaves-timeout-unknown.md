@@ -1,6 +1,6 @@
 # Timeouts had no verdict while patience held a step back
 
-**Found by** an independent model tester of [patience on one shard](../growing-patience.md). A poll behind a take that was held back heard `unknown` for 3 s.
+**Found by** an independent model tester of [patience on one shard](../patience.md). A poll behind a take that was held back heard `unknown` for 3 s.
 
 **Cause.** A wait let a step by only if one of that step's own requests had timed out. The held step's ends were out of the search, so a younger request there could be neither served nor refused.
 

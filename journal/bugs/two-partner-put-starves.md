@@ -7,6 +7,6 @@
 **Cause.** `Waits` left out regions on one shard, and no wait was longer than the patience. The new test showed a third cause. A wait looks out for the rarest partner, and chose that afresh in each pass.
 Of two with the same period, the one that had just come back always looked less rare, so neither was ever kept.
 
-**Fix.** [Patience applies everywhere, and grows](../growing-patience.md), which also has the failed attempts and what remains. A wait changes its rarest partner only for one that is half as rare again.
+**Fix.** [Patience applies everywhere](../patience.md), which also has the failed attempts. Partners that come seconds apart need a longer `--patience`. A wait changes its rarest partner only for one that is half as rare again.
 
-**Test.** `TwoPartnersTest`, and `NearStepsTest.roomThatTakesSecondsToComeBackTakesAsMuchPatience` at the default.
+**Test.** `TwoPartnersTest`, and `NearStepsTest.roomThatTakesSecondsToComeBackTakesAsMuchPatience`.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a deploy chooses for a connector, besides its channels and their places. Every {@link Part} has a copy.
  *
- * @param patienceMs the longest that ends are at first kept from younger steps, for a request whose partners never wait together.
+ * @param patienceMs the longest that ends are kept from younger steps, for a request whose partners never wait together.
  *     0 turns that off.
  * @param maxBytes its writers wait once the items in its buffers come to this. Null is no limit.
  */
@@ -37,11 +37,6 @@ public record Settings(
     public static Settings orDefaults(
             @JsonProperty("patienceMs") @Nullable Long patienceMs, @JsonProperty("maxBytes") @Nullable Long maxBytes) {
         return new Settings(Objects.requireNonNullElse(patienceMs, DEFAULT.patienceMs), maxBytes);
-    }
-
-    /** What a request's patience may grow to. One that an operator has chosen does not grow. */
-    public long mostPatienceMs() {
-        return patienceMs == DEFAULT.patienceMs ? MOST_PATIENCE_MS : patienceMs;
     }
 
     public Settings withPatienceMs(long millis) {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a region's ends, as the automaton reads it. Nothing changes during one call of the automaton. */
 public interface Ends {
+    /** See {@link #overdueSink}. */
+    int NONE = -1;
+
     /** See {@link #groupRoom}. */
     int AMPLE = Integer.MAX_VALUE;
 
@@ -74,6 +77,11 @@ public interface Ends {
     /** Whether a request at the end has spoilt the last step that relied on it. A step does without such a reason if it can. */
     default boolean unstable(int end) {
         return false;
+    }
+
+    /** A sink whose steps go before those of all younger sources, or {@link #NONE}. */
+    default int overdueSink() {
+        return NONE;
     }
 
     /** Since when a ready source or sink has waited, on a logical clock: the smallest has waited longest. */

@@ -101,10 +101,18 @@ public final class Prospects {
         return find(through, null, wanted);
     }
 
-    /** A candidate in which each lossy, and each filter of a supposed item, drops what the end can do without. */
+    /**
+     * A candidate in which each lossy, and each filter of a supposed item, drops what the end can do without. Any other
+     * supposed source may also get an item besides those that it has, since those may be for other steps.
+     */
     public Optional<Candidate> leanCandidate(int end) {
         search.flow.dropsFirst = true;
-        return candidate(end, _ -> true);
+        supposition.getsMore = source -> source != end && supposition.supposed.test(source);
+        try {
+            return candidate(end, _ -> true);
+        } finally {
+            supposition.getsMore = _ -> false;
+        }
     }
 
     /** As {@link #candidate}, but none that a rival may rule out. No rival has a request that is only supposed. */
@@ -268,8 +276,9 @@ public final class Prospects {
             }
         }
         List<Integer> guessed = ends.stream()
-                .filter(end ->
-                        circuit.kind[end] == Kind.SOURCE && colouring.inspected[end] && !supposition.actual.ready(end))
+                .filter(end -> circuit.kind[end] == Kind.SOURCE
+                        && colouring.inspected[end]
+                        && supposition.actualItem(end, colouring.mode[end]) == null)
                 .toList();
         return new Candidate(
                 List.copyOf(ends),
@@ -282,6 +291,7 @@ public final class Prospects {
     private final class Supposition implements View, Ends {
         Ends actual = Ends.IDLE;
         IntPredicate supposed = _ -> false;
+        IntPredicate getsMore = _ -> false;
 
         @Override
         public boolean usable(int terminal) {
@@ -323,10 +333,18 @@ public final class Prospects {
 
         @Override
         public @Nullable Value item(int end, int choice) {
-            if (actual.ready(end)) {
-                return actual.item(end, choice);
+            Value item = actualItem(end, choice);
+            if (item != null) {
+                return item;
             }
-            return choice == 0 ? UNKNOWN : null;
+            boolean isSupposed =
+                    choice == 0 ? !actual.ready(end) : getsMore.test(end) && actualItem(end, choice - 1) != null;
+            return isSupposed ? UNKNOWN : null;
+        }
+
+        @Nullable
+        Value actualItem(int end, int choice) {
+            return actual.ready(end) ? actual.item(end, choice) : null;
         }
 
         @Override

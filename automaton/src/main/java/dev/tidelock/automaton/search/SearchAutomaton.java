@@ -18,6 +18,12 @@ final class SearchAutomaton implements Automaton {
     /** Choices multiply, and while a part is out of sight they may all be in vain. */
     private static final int MAX_DOUBTS = 32;
 
+    private enum Finding {
+        STEP,
+        NO_STEP,
+        UNDECIDED
+    }
+
     private final Circuit circuit;
     private final Ends ends;
     private final Seen seen;
@@ -52,6 +58,10 @@ final class SearchAutomaton implements Automaton {
     private int oversizeChoice = Circuit.NONE;
 
     private boolean hasNoSmallerStep;
+
+    /** The {@linkplain Ends#overdueSink overdue sink}, until this call has searched from it. */
+    private int overdue = Ends.NONE;
+
     private int lastUndecidedTake = Circuit.NONE;
     private @Nullable OlderReaders olderReaders;
     private @Nullable Explainer explainer;
@@ -173,6 +183,7 @@ final class SearchAutomaton implements Automaton {
 
     private boolean find(Step step) {
         takeInChanges();
+        overdue = seen.overdueSink();
         boolean impatient = overruled != null && overruled.resume(seeds);
         if (searchAll(impatient ? Leniency.REASONS : Leniency.NONE, step) || retry(step)) {
             recordService(step);
@@ -200,31 +211,39 @@ final class SearchAutomaton implements Automaton {
                     || (circuit.end(port).lossy() && view.drops(port))) {
                 continue;
             }
-            boolean rivalsUndecided = false;
-            search.reset();
-            search.colouring.need(circuit.firstNode(port), Causes.NONE);
-            while (!rivalsUndecided && search.solve()) {
-                if (judge != null && judge.objection(search.colouring, Leniency.NONE) != Circuit.NONE) {
-                    rivalsUndecided = judge.isUndecided();
-                } else if (!Strays.in(circuit, search.colouring) && describe(step) && settle(Circuit.NONE, step)) {
-                    if (judge != null) {
-                        addReasons(judge, false, step);
-                    }
-                    recordService(step);
-                    return true;
-                }
-                search.reject();
+            Finding finding = searchFromSink(port, step);
+            if (finding == Finding.STEP) {
+                recordService(step);
+                return true;
             }
-            boolean gaveUp = rivalsUndecided || search.gaveUp();
-            search.reset();
-            step.clear();
-            if (gaveUp) {
+            if (finding == Finding.UNDECIDED) {
                 lastUndecidedTake = port;
                 step.leaveUndecided(port);
                 break;
             }
         }
         return false;
+    }
+
+    private Finding searchFromSink(int sink, Step step) {
+        boolean rivalsUndecided = false;
+        search.reset();
+        search.colouring.need(circuit.firstNode(sink), Causes.NONE);
+        while (!rivalsUndecided && search.solve()) {
+            if (judge != null && judge.objection(search.colouring, Leniency.NONE) != Circuit.NONE) {
+                rivalsUndecided = judge.isUndecided();
+            } else if (!Strays.in(circuit, search.colouring) && describe(step) && settle(Circuit.NONE, step)) {
+                if (judge != null) {
+                    addReasons(judge, false, step);
+                }
+                return Finding.STEP;
+            }
+            search.reject();
+        }
+        boolean gaveUp = rivalsUndecided || search.gaveUp();
+        search.reset();
+        step.clear();
+        return gaveUp ? Finding.UNDECIDED : Finding.NO_STEP;
     }
 
     /** Returns whether the step is the refusal of a put. */
@@ -263,12 +282,28 @@ final class SearchAutomaton implements Automaton {
 
     private boolean searchAll(Leniency leniency, Step step) {
         for (int seed = seeds.poll(); seed != Circuit.NONE; seed = seeds.poll()) {
-            if (cache == null ? searchFrom(seed, leniency, step, hasRoutedRivals) : recallOrSearch(cache, seed, step)) {
+            if (servesOverdueBefore(seed, step)
+                    || (cache == null
+                            ? searchFrom(seed, leniency, step, hasRoutedRivals)
+                            : recallOrSearch(cache, seed, step))) {
                 changed.add(seed);
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean servesOverdueBefore(int seed, Step step) {
+        if (overdue == Ends.NONE || overdueSince() > ages.since(seed)) {
+            return false;
+        }
+        int sink = overdue;
+        overdue = Ends.NONE;
+        return searchFromSink(sink, step) == Finding.STEP;
+    }
+
+    private long overdueSince() {
+        return overdue == Ends.NONE ? Ages.NEVER : ages.since(overdue);
     }
 
     private boolean recallOrSearch(StepCache known, int seed, Step step) {
@@ -341,7 +376,7 @@ final class SearchAutomaton implements Automaton {
             if (oversizeChoice != Circuit.NONE && candidate.mode[seed] != oversizeChoice) {
                 break;
             }
-            if (ages.defer(seed, candidate.mode[seed], seeds.firstSince())) {
+            if (ages.defer(seed, candidate.mode[seed], Math.min(seeds.firstSince(), overdueSince()))) {
                 seeds.add(seed);
                 return false;
             }
@@ -562,6 +597,11 @@ final class SearchAutomaton implements Automaton {
         @Override
         public boolean certain(int end) {
             return ends.certain(end);
+        }
+
+        @Override
+        public int overdueSink() {
+            return ends.overdueSink();
         }
 
         @Override

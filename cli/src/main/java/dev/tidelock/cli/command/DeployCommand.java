@@ -44,7 +44,7 @@ final class DeployCommand implements Callable<Integer> {
             names = "--patience",
             paramLabel = "TIME",
             description = "How long younger steps may be held back for a request whose partners never wait together."
-                    + " From 1s up it grows for slow partners, to 1m. 0 turns that off. Default: 1s.")
+                    + " Raise it for slow partners, up to 1m. 0 turns that off. Default: 1s.")
     @Nullable
     Duration patience;
 

@@ -6,9 +6,7 @@ import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A put port's items as a {@link Sieve} sorts them, so that puts which cannot matter to a step may come and go while it relies
@@ -22,39 +20,26 @@ public final class Sifting {
     final Sieve sieve;
 
     private final LiveEnd port;
+    private final NextItems next;
     private final List<Value> unsifted = new ArrayList<>(0);
     private long unsiftedBytes;
     private int rivals;
 
-    /** The fingerprints of waiting items that have not passed. */
-    private Set<Long> harmless = new HashSet<>(0);
-
-    public Sifting(LiveEnd port, Sieve sieve) {
+    Sifting(LiveEnd port, Sieve sieve) {
         this.port = port;
         this.sieve = sieve;
+        this.next = new NextItems(port, sieve);
     }
 
     /** Whether no client's next item matters. */
     public boolean isClear() {
-        Effort effort = look();
-        Set<Long> known = harmless;
-        harmless = new HashSet<>();
-        boolean clear = true;
-        for (Lane lane = port.first(); lane != null; lane = lane.next) {
-            Value item = lane.item(lane.cursor);
-            if (known.contains(item.fingerprint()) || (clear && !matters(item, effort))) {
-                harmless.add(item.fingerprint());
-            } else {
-                clear = false;
-            }
-        }
-        return clear;
+        return next.isClear();
     }
 
     /** A count that grows when an item that matters becomes a client's next, while the port is a reason. */
     public int rivals() {
         if (!unsifted.isEmpty()) {
-            Effort effort = look();
+            Effort effort = look(port.region);
             rivals += unsifted.stream().anyMatch(item -> matters(item, effort)) ? 1 : 0;
             forgetArrivals();
         }
@@ -84,9 +69,9 @@ public final class Sifting {
         }
     }
 
-    /** It goes by the work that is counted, since a slow moment of the machine must not make an item matter. */
-    private Effort look() {
-        long[] leftNanos = {TURNS_FOR_A_LOOK * port.region.context.host.turnNanos()};
+    /** The effort for one look at a port's items. It goes by the work that is counted, since a slow moment of the machine must not make an item matter. */
+    static Effort look(Region region) {
+        long[] leftNanos = {TURNS_FOR_A_LOOK * region.context.host.turnNanos()};
         Effort effort = new Effort();
         effort.begin(new FreeReading(aheadNanos -> {
             leftNanos[0] -= aheadNanos;

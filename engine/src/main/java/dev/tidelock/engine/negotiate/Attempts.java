@@ -3,6 +3,7 @@ package dev.tidelock.engine.negotiate;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Hold;
+import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 final class Attempts {
     private final View view;
     private final AbsentRivals absentRivals;
+    private final Lender lender;
 
     /** Out of the search, and no reason either. */
     private final BitSet withheld = new BitSet();
@@ -46,7 +48,8 @@ final class Attempts {
     private boolean lastWasOwn;
     private boolean hasFiredOwn;
 
-    Attempts(View view, AbsentRivals absentRivals) {
+    Attempts(View view, AbsentRivals absentRivals, Lender lender) {
+        this.lender = lender;
         this.absentRivals = absentRivals;
         this.view = view;
     }
@@ -123,7 +126,7 @@ final class Attempts {
         exhausted = !awaitsSearch && !outdated;
         if (exhausted) {
             attempted.and(found);
-            view.waits.rotation.noteOutcome();
+            view.waits.noteNoStep();
         }
         buffers.release(end -> !isAttempted(end.viewIndex));
     }
@@ -135,7 +138,11 @@ final class Attempts {
 
     /** Whether every step whose ends are held here is to fire. */
     boolean isUncontested() {
-        return !view.scope.hasShared() && attempted.isEmpty() && view.waits.isIdle() && absentRivals.isEmpty();
+        return !view.scope.hasShared()
+                && attempted.isEmpty()
+                && view.waits.isIdle()
+                && absentRivals.isEmpty()
+                && !lender.isJudging();
     }
 
     /** Returns whether the step is to fire now. If not, the search will not find it again until there is news. */
@@ -165,7 +172,9 @@ final class Attempts {
                 ? outOfTurn
                 : IntStream.concat(
                                 IntStream.range(0, step.uses())
-                                        .filter(use -> isOwed(step.end(use)) || view.waits.keepsFrom(step, use))
+                                        .filter(use -> isOwed(step.end(use))
+                                                || awaitsVerdict(step, use)
+                                                || view.waits.keepsFrom(step, use))
                                         .map(step::end),
                                 ends(step).filter(end -> buffers.mayPassOver(view.end(end))))
                         .toArray();
@@ -180,7 +189,7 @@ final class Attempts {
         }
         ends(step).filter(end -> !found.get(end)).forEach(attempted::clear);
         outdated |= awaitsTurn;
-        view.waits.rotation.noteOutcome();
+        view.waits.noteStep(step);
         hasFiredOwn |= lastWasOwn;
         hasFired = true;
         return true;
@@ -204,6 +213,11 @@ final class Attempts {
     private boolean isToBeDecidedHere(Step lower, boolean held) {
         return ((held || !hasFiredOwn) && ends(lower).anyMatch(view.survey::needs))
                 || ends(lower).allMatch(end -> attempted.get(end) || view.survey.isInOwnRound(end));
+    }
+
+    private boolean awaitsVerdict(Step step, int use) {
+        Lane lane = lender.isJudging() ? view.finder.lane(step.end(use), step.choice(use)) : null;
+        return lane != null && lender.awaitsVerdict(lane);
     }
 
     private boolean isOwed(int index) {

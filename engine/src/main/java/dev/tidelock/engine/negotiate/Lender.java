@@ -1,11 +1,16 @@
 package dev.tidelock.engine.negotiate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.NextItems;
+import dev.tidelock.engine.end.NextItems.Verdict;
 import dev.tidelock.engine.end.Region;
-import dev.tidelock.engine.end.Sifting;
 import dev.tidelock.engine.proto.Messages;
 import dev.tidelock.engine.proto.Messages.Loans.Want;
 import dev.tidelock.engine.turn.Counter;
@@ -25,15 +30,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lender {
     /**
-     * @param sifting for a watch that only some items end
-     * @param sifted the digest of items that do not. A sifting that lacked the time to see that would send the end back at once.
+     * @param items for a watch that only some items end
+     * @param sifted the digest of items that the watcher has found not to
      */
-    private record Interest(Want want, @Nullable Sifting sifting, long sifted) {
+    private record Interest(Want want, @Nullable NextItems items, long sifted) {
         static final Interest ASK = new Interest(Want.ASK, null, 0);
 
-        boolean isDue(LiveEnd end) {
-            return want == Want.ASK
-                    || (end.free > end.reserved && (sifting == null || (end.digest() != sifted && !sifting.isClear())));
+        Verdict verdict(LiveEnd end, Runnable judged) {
+            if (want != Want.ASK && end.free <= end.reserved) {
+                return Verdict.NONE_PASSES;
+            }
+            if (want == Want.ASK || items == null) {
+                return Verdict.ONE_PASSES;
+            }
+            return end.digest() == sifted ? Verdict.NONE_PASSES : items.verdict(judged);
         }
     }
 
@@ -50,6 +60,9 @@ final class Lender {
     private final Map<String, Sieve> sieves = new HashMap<>(0);
 
     private final Siftings siftings = new Siftings();
+
+    /** By end, the watches for which its items are being judged. */
+    private final SetMultimap<LiveEnd, NextItems> pending = HashMultimap.create(0, 1);
 
     Lender(Negotiation negotiation) {
         this.negotiation = negotiation;
@@ -84,6 +97,21 @@ final class Lender {
         }
     }
 
+    boolean isJudging() {
+        return !pending.isEmpty();
+    }
+
+    /** Whether the lane's next item may yet turn out to be what a higher fragment watches for. */
+    boolean awaitsVerdict(Lane lane) {
+        return pending.containsKey(lane.end)
+                && pending.get(lane.end).stream().anyMatch(items -> items.isUnjudged(lane.item(lane.cursor)));
+    }
+
+    private void noteJudged(LiveEnd end) {
+        unreviewed.add(end);
+        region.schedule();
+    }
+
     void receive(int borrower, Messages.Loans loans) {
         if (loans.getSenderTerm() > 0) {
             negotiation.forward(Messages.Loans.newBuilder()
@@ -109,13 +137,13 @@ final class Lender {
                 forget(end, borrower);
             }
             if (wish.getWant() != Want.NOTHING) {
-                Sifting sifting = wish.getSieve().isEmpty()
+                NextItems items = wish.getSieve().isEmpty()
                         ? null
                         : siftings.of(
                                 end,
                                 sieves.computeIfAbsent(
                                         wish.getSieve().toStringUtf8(), _ -> Json.read(wish.getSieve(), Sieve.class)));
-                note(end, borrower, new Interest(wish.getWant(), sifting, wish.getSifted()));
+                note(end, borrower, new Interest(wish.getWant(), items, wish.getSifted()));
             }
             if (end.holder == borrower) {
                 lend(end, highestInterest(end));
@@ -170,10 +198,17 @@ final class Lender {
 
     private int highestInterest(LiveEnd end) {
         Map<Integer, Interest> known = interests.getOrDefault(end, Map.of());
+        if (!pending.removeAll(end).isEmpty()) {
+            negotiation.wake(end);
+        }
         for (int shard : negotiation.path()) {
             Interest interest = known.get(shard);
-            if (interest != null && interest.isDue(end)) {
+            Verdict verdict = interest == null ? Verdict.NONE_PASSES : interest.verdict(end, () -> noteJudged(end));
+            if (verdict == Verdict.ONE_PASSES) {
                 return shard;
+            }
+            if (verdict == Verdict.PENDING) {
+                pending.put(end, requireNonNull(requireNonNull(interest).items()));
             }
         }
         return home;

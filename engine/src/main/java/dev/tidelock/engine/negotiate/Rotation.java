@@ -1,6 +1,5 @@
 package dev.tidelock.engine.negotiate;
 
-import com.google.common.collect.Sets;
 import dev.tidelock.automaton.search.Step;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.Lane;
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Gives saturated steps equal turns, for {@link Waits}. A wait begins only when its request has been passed, and a nearer rival gets
  * more turns in those gaps. So once a wait has helped, the next request at that end <i>claims</i> the same partners at once, if all of
  * them come back within their round trips. Claims overlap, the oldest wins, and each lapses after those round trips.
- *
- * <p>A take whose partners have just met claims them too, for the next step. The search goes by the age of sources, so it may find a
- * younger rival first.
  */
 final class Rotation {
     private final View view;
@@ -31,9 +27,6 @@ final class Rotation {
 
     /** The ends of each step, by the end whose request claims them. */
     private final Map<LiveEnd, List<Integer>> claims = new LinkedHashMap<>(0);
-
-    /** The claims that last until a step has fired, or none is left. */
-    private final Map<LiveEnd, List<Integer>> met = new LinkedHashMap<>(0);
 
     /** The claimed ends that claim nothing themselves. They wait because of the claims, so their age counts for no step. */
     private final BitSet partners = new BitSet();
@@ -47,19 +40,7 @@ final class Rotation {
     }
 
     boolean isIdle() {
-        return claims.isEmpty() && met.isEmpty();
-    }
-
-    void claimNextStep(LiveEnd claimant, List<Integer> ends) {
-        met.put(claimant, ends);
-    }
-
-    /** A step is to fire, or none may. */
-    void noteOutcome() {
-        if (!met.isEmpty()) {
-            met.clear();
-            lapse.run();
-        }
+        return claims.isEmpty();
     }
 
     IntStream ends() {
@@ -86,9 +67,8 @@ final class Rotation {
         if (!claims.isEmpty()) {
             timer = context.timers.after(soonestNanos, lapse);
         }
-        claims.putAll(met);
         ends().forEach(partners::set);
-        Sets.union(helped.keySet(), met.keySet()).forEach(end -> partners.clear(end.viewIndex));
+        helped.keySet().forEach(end -> partners.clear(end.viewIndex));
     }
 
     /** For each older claim on the step's ends, an end to withhold that stops this step and not the claimant's. */

@@ -54,6 +54,7 @@ final class Sightings {
         Set<Integer> suited = last != null && last.sinceTicket == since ? last.suited : new HashSet<>();
         step.ends().stream()
                 .filter(end -> view.end(end).kind().source() && view.end(end).hasSupply())
+                .filter(end -> !sources.contains(end))
                 .forEach(suited::add);
         watches.put(request.end, new Watch(sources, suited, since));
         return sources.stream().allMatch(end -> suited.contains(end) || isOutOfSight(view.end(end)));

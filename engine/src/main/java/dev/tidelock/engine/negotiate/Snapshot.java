@@ -37,6 +37,7 @@ final class Snapshot implements Ends {
 
     private final View view;
     private final List<State> states;
+    private final int overdueSink;
     private final Map<Map.Entry<Integer, Value>, Integer> scarceRoom = new HashMap<>(0);
 
     /** By end and fingerprint. The items are not kept, since transformers may have made very many. */
@@ -45,6 +46,7 @@ final class Snapshot implements Ends {
     Snapshot(View view) {
         this.view = view;
         this.states = IntStream.range(0, view.size()).mapToObj(this::now).toList();
+        this.overdueSink = view.overdueSink();
     }
 
     @Override
@@ -89,6 +91,11 @@ final class Snapshot implements Ends {
     @Override
     public boolean unstable(int end) {
         return states.get(end).unstable();
+    }
+
+    @Override
+    public int overdueSink() {
+        return overdueSink;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidelock.automaton.search.Prospects;
 import dev.tidelock.automaton.search.Sieve;
 import dev.tidelock.engine.end.Custody;
 import dev.tidelock.engine.end.LiveEnd;
+import dev.tidelock.engine.end.NextItems;
 import dev.tidelock.engine.proto.Messages.Loans.Want;
 import dev.tidelock.model.End;
 import java.util.ArrayDeque;
@@ -233,7 +234,9 @@ final class Survey {
         return view.end(index).custody == Custody.ABOVE
                 || !view.end(index).hasSupply()
                 || awaitsRoom(view.end(index))
-                || (sieve != null && siftings.of(view.end(index), sieve).isClear());
+                || (sieve != null
+                        && siftings.of(view.end(index), sieve).verdict(negotiation.region::schedule)
+                                == NextItems.Verdict.NONE_PASSES);
     }
 
     private @Nullable Sieve sieve(int end, Want want) {

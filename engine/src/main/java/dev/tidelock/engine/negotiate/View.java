@@ -56,7 +56,7 @@ final class View implements Ends {
                 .toList();
         this.finder = new Finder(region, this, negotiation.undecidedTakes);
         this.scope = new Scope(this, pieces, negotiation.borrower::noteShared);
-        this.attempts = new Attempts(this, negotiation.absentRivals);
+        this.attempts = new Attempts(this, negotiation.absentRivals, negotiation.lender);
         this.survey = new Survey(negotiation, this);
         this.waits = new Waits(region, this);
     }
@@ -158,6 +158,11 @@ final class View implements Ends {
     @Override
     public boolean unstable(int end) {
         return ends[end].unstable && ends[end].reasons == 0;
+    }
+
+    @Override
+    public int overdueSink() {
+        return waits.overdueSink();
     }
 
     @Override

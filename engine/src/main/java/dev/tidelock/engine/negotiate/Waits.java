@@ -1,5 +1,6 @@
 package dev.tidelock.engine.negotiate;
 
+import com.google.common.collect.Streams;
 import dev.tidelock.automaton.Patience;
 import dev.tidelock.automaton.search.Ends;
 import dev.tidelock.automaton.search.Prospects;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -37,7 +40,8 @@ import java.util.stream.Stream;
  * comes when its age has doubled. No other request waits for the same partner until that has been back, and no step is kept back twice.
  * So patience adds one wait at most to the bound on progress.
  *
- * <p>A wait that the patience has cut short says nothing about the partners, so the request's next may be longer.
+ * <p>The search goes by the age of sources, so a take whose partners have met could still lose them to a younger put. It is therefore
+ * <i>overdue</i>: the search starts from it when its age comes up.
  */
 final class Waits {
     private static final int REVIEWS_IN_PATIENCE = 20;
@@ -48,8 +52,6 @@ final class Waits {
 
     /** In times that a vote may take: for a loan, and for the rounds under way. */
     private static final int VOTES_IN_A_WAIT = 2;
-
-    private static final int GROWTH_OF_PATIENCE = 4;
 
     private final class Wait {
         final Lane lane;
@@ -62,15 +64,6 @@ final class Waits {
 
         /** Whether the rarest end is back, or about to be. */
         boolean keeps;
-
-        /** The request's patience. */
-        long limitNanos;
-
-        /** Whether that is less than the other ends should take. */
-        boolean isCutShort;
-
-        /** Whether it was the request's first to be cut short. */
-        boolean isRepeatedAtOnce;
 
         /** The ends of the steps that it has kept back. */
         final BitSet delayed = new BitSet();
@@ -92,7 +85,6 @@ final class Waits {
             this.sifted = sightings.sifted(lane, ends);
             lastPause(lane).ifPresent(pause -> mixed.or(pause.mixed));
             this.rarest = findRarest();
-            this.limitNanos = lastPause(lane).map(Pause::patienceNanos).orElse(patienceNanos);
             this.timer = context.timers.after(2 * Math.max(age(lane), patienceNanos), this::giveUp);
         }
 
@@ -125,7 +117,7 @@ final class Waits {
                     || ends.stream().anyMatch(end -> view.end(end).custody == Custody.ABOVE);
             if (isMoot || isMet()) {
                 if (!isMoot && !lane.end.kind().source()) {
-                    rotation.claimNextStep(lane.end, ends);
+                    overdue.add(this);
                 }
                 if (!delayed.isEmpty()) {
                     helped.put(lane.end, ends);
@@ -141,9 +133,7 @@ final class Waits {
 
         private void setLimit() {
             timer.cancel();
-            long pauseNanos = longestPauseNanos();
-            isCutShort = Math.min(pauseNanos, age(lane)) > limitNanos;
-            long keepNanos = Math.min(2 * Math.min(pauseNanos, age(lane) / 2), limitNanos);
+            long keepNanos = Math.min(2 * Math.min(longestPauseNanos(), age(lane) / 2), patienceNanos);
             timer = context.timers.after(
                     Math.max(0, keptSince + keepNanos + roundTripsNanos(ends) - context.nowNanos), this::giveUp);
         }
@@ -193,10 +183,6 @@ final class Waits {
 
         private void giveUp() {
             helped.remove(lane.end);
-            if (isCutShort && limitNanos < mostPatienceNanos) {
-                isRepeatedAtOnce = limitNanos == patienceNanos;
-                limitNanos = Math.min(GROWTH_OF_PATIENCE * limitNanos, mostPatienceNanos);
-            }
             end();
             if (keeps) {
                 // It was in vain for the step's other requests too, which would otherwise each wait in turn.
@@ -224,14 +210,13 @@ final class Waits {
                     request.end,
                     new Pause(
                             nowTicket,
-                            nowTicket + (keeps && !isRepeatedAtOnce ? age(request) : 0),
-                            limitNanos,
+                            nowTicket + (keeps ? age(request) : 0),
                             request.end.equals(lane.end) ? mixed : new BitSet()));
         }
     }
 
-    /** When the last wait for a request was over, when the next may begin, and how long that may be. */
-    private record Pause(long fromTicket, long untilTicket, long patienceNanos, BitSet mixed) {}
+    /** When the last wait for a request was over, and when the next may begin. */
+    private record Pause(long fromTicket, long untilTicket, BitSet mixed) {}
 
     final Rotation rotation;
     private final Region region;
@@ -240,13 +225,15 @@ final class Waits {
     private final Sightings sightings;
     private final Chore review;
     private final long patienceNanos;
-    private final long mostPatienceNanos;
 
     /** Where no distance keeps partners out of step, most meet by themselves. A request then gets its first wait only at this age. */
     private final long leastAgeNanos;
 
     /** By each of their ends. */
     private final Map<Integer, Wait> waits = new LinkedHashMap<>(0);
+
+    /** The waits of takes that have been met, oldest first, until the search has got to them. */
+    private final Queue<Wait> overdue = new PriorityQueue<>(1, Comparator.comparingLong(wait -> wait.since));
 
     private final Map<LiveEnd, Pause> pauses = new HashMap<>(0);
     private final Map<LiveEnd, Long> waitsBegun = new HashMap<>(0);
@@ -271,8 +258,6 @@ final class Waits {
         this.patienceNanos = TimeUnit.MILLISECONDS.toNanos(
                 region.part.store.part().settings().patienceMs());
         long usualNanos = TimeUnit.MILLISECONDS.toNanos(Settings.DEFAULT.patienceMs());
-        this.mostPatienceNanos = TimeUnit.MILLISECONDS.toNanos(
-                region.part.store.part().settings().mostPatienceMs());
         this.review = new Chore(work -> context.timers.after(patienceNanos / REVIEWS_IN_PATIENCE, work), this::review);
         boolean hasFarBuffers = region.part.isSpread
                 && view.ends()
@@ -283,16 +268,41 @@ final class Waits {
     }
 
     boolean isIdle() {
-        return waits.isEmpty() && rotation.isIdle();
+        return waits.isEmpty() && overdue.isEmpty() && rotation.isIdle();
     }
 
     /** Those that must be held here. */
     Stream<Integer> ends() {
-        return Stream.concat(
+        return Streams.concat(
                 rotation.ends().boxed(),
+                overdue.stream().flatMap(wait -> wait.ends.stream()),
                 waits.entrySet().stream()
                         .filter(entry -> entry.getValue().keeps || entry.getValue().rarest == entry.getKey())
                         .map(Map.Entry::getKey));
+    }
+
+    /** See {@link Ends#overdueSink}. */
+    int overdueSink() {
+        Wait oldest = overdue.peek();
+        return oldest == null ? Ends.NONE : oldest.lane.end.viewIndex;
+    }
+
+    /** The step is to fire. Unless its items are older, the search has got to the oldest overdue take, and served it if it could. */
+    void noteStep(Step step) {
+        Wait oldest = overdue.peek();
+        if (oldest != null
+                && IntStream.range(0, step.uses())
+                        .filter(use -> view.end(step.end(use)).kind().source())
+                        .mapToObj(use -> view.finder.lane(step.end(use), step.choice(use)))
+                        .noneMatch(lane -> lane != null && lane.since < oldest.since)) {
+            overdue.remove();
+        }
+        overdue.removeIf(wait -> IntStream.range(0, step.uses()).anyMatch(use -> wait.ends.contains(step.end(use))));
+    }
+
+    /** No step may fire. */
+    void noteNoStep() {
+        overdue.clear();
     }
 
     /** Whether the step must leave the end of that use to an older request. Within one fragment, a request that has timed out waits for none. */

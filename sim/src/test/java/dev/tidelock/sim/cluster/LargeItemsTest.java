@@ -4,33 +4,47 @@ import static dev.tidelock.sim.cluster.Loads.MEBIBYTE;
 import static dev.tidelock.sim.cluster.Loads.each;
 import static dev.tidelock.sim.cluster.Loads.text;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An item's size neither moves its step to another shard nor gets it lost. */
 class LargeItemsTest {
+    private static final String COSTLY = "value.pad.matches('y+z')";
+
     @ParameterizedTest
     @CsvSource({"value.far, 1", "value.far, 4", "value.far, 6", "value.to.site == 'a', 2", "size(value.pad) < 9, 2"})
     void localStepsNeedNoSilentRoot(String isFar, int writers) {
-        assertThat(takenWithoutRoot(isFar, writers)).isEqualTo(2 * writers);
+        assertThat(takenWithoutRoot(isFar, writers, 50)).isEqualTo(2 * writers);
+        assertThat(takenWithoutRoot(isFar, writers, 8)).isEqualTo(2 * writers);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
-    @Test
-    void norIfTheirFiltersAreCostly() {
-        int taken = takenWithoutRoot("value.pad.matches('y+z')", 1);
-
-        assertThatThrownBy(() -> assertThat(taken).isEqualTo(2)).isInstanceOf(AssertionError.class);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void norIfTheirFiltersAreCostly(int writers) {
+        localStepsNeedNoSilentRoot(COSTLY, writers);
     }
 
     @Test
-    void theRootHandsABacklogBackAfterItsOwnStep() {
-        Lockstep cluster = yard("value.far");
+    void aCostlyItemThatTheRootWatchesForGoesThere() {
+        Lockstep cluster = yard("!" + COSTLY);
+        Service far = cluster.open("far");
+        far.take();
+        cluster.run(100);
+        cluster.open("in").put(parcel(1));
+        cluster.run(500);
+
+        assertThat(far.completions()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"value.far, 50", "value.far || " + COSTLY + ", 50", "value.far || " + COSTLY + ", 8"})
+    void theRootHandsABacklogBackAfterItsOwnStep(String isFar, int gapMillis) {
+        Lockstep cluster = yard(isFar);
         for (Service writer : each(6, index -> cluster.open("in", "writer" + index))) {
             for (int count = 0; count < 4; count++) {
                 writer.put(parcel(cluster.millis()));
@@ -44,7 +58,7 @@ class LargeItemsTest {
         assertThat(far.completions()).isOne();
 
         cluster.host(0).paused = true;
-        assertThat(takeSlowly(cluster, 12)).isEqualTo(12);
+        assertThat(take(cluster, 12, gapMillis)).isEqualTo(12);
     }
 
     @Test
@@ -82,7 +96,7 @@ class LargeItemsTest {
         assertThat(plain.completions()).isEqualTo(2);
     }
 
-    private static int takenWithoutRoot(String isFar, int count) {
+    private static int takenWithoutRoot(String isFar, int count, int gapMillis) {
         Lockstep cluster = yard(isFar);
         List<Service> writers = each(count, index -> cluster.open("in", "writer" + index));
         // So the root watches for an item that may go there.
@@ -92,15 +106,15 @@ class LargeItemsTest {
         for (int number = 0; number < 2 * count; number++) {
             writers.get(number % count).put(parcel(number));
         }
-        int taken = takeSlowly(cluster, 2 * count);
+        int taken = take(cluster, 2 * count, gapMillis);
         assertThat(writers).allMatch(writer -> writer.refusals() == 0);
         return taken;
     }
 
-    private static int takeSlowly(Lockstep cluster, int count) {
+    private static int take(Lockstep cluster, int count, int gapMillis) {
         Service reader = cluster.open("near");
         for (int take = 0; take < count; take++) {
-            cluster.run(50);
+            cluster.run(gapMillis);
             reader.take();
         }
         cluster.run(100);

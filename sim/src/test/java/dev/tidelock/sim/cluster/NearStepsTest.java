@@ -67,7 +67,6 @@ class NearStepsTest {
     void roomThatTakesSecondsToComeBackTakesAsMuchPatience() {
         assertThat(starved(BUFFERS, List.of("0", "1", "2"), 4000, 0)).isPresent();
         assertThat(starved(BUFFERS, List.of("0", "1", "2"), 4000, 5000)).isEmpty();
-        assertThat(starved(BUFFERS, List.of("0", "1", "2"), 4000)).isEmpty();
     }
 
     @Test

@@ -1,12 +1,10 @@
 package dev.tidelock.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Settings;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,27 +42,27 @@ class TwoPartnersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "'', 20, 1500",
-        "'', 200, 2000",
-        "'', 6000, 30000",
-        "'', 20000, 200000",
-        CUT + ", 200, 2000",
-        CUT + ", 6000, 30000"
-    })
+    @CsvSource({"'', 20, 1500", "'', 200, 2000", CUT + ", 200, 2000"})
     void itIsServedByDefault(String placement, int periodMillis, long withinMillis) {
-        Queues queues = new Queues(Settings.DEFAULT.patienceMs(), placement);
+        assertServedTwice(new Queues(Settings.DEFAULT.patienceMs(), placement), periodMillis, withinMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 6000, 30000", "'', 20000, 200000", CUT + ", 6000, 30000"})
+    void slowPartnersNeedAPatienceThatSpansThem(String placement, int periodMillis, long withinMillis) {
+        assertServedTwice(new Queues(periodMillis, placement), periodMillis, withinMillis);
+
+        Queues impatient = new Queues(Settings.DEFAULT.patienceMs(), placement);
+        impatient.read(withinMillis, periodMillis);
+        assertThat(impatient.both.completions()).isZero();
+    }
+
+    private static void assertServedTwice(Queues queues, int periodMillis, long withinMillis) {
         queues.read(withinMillis, periodMillis);
         assertThat(queues.both.completions()).isOne();
         queues.both.keepOpen(1);
         queues.read(withinMillis, periodMillis);
         assertThat(queues.both.completions()).isEqualTo(2);
-    }
-
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void evenIfItsPartnersComeOverAMinuteApart() {
-        assertThatThrownBy(() -> itIsServedByDefault("", 130_000, 1_500_000)).isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
@@ -95,18 +93,11 @@ class TwoPartnersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 600", "2000, 20000"})
-    void aPatienceThatWasChosenDoesNotGrow(long patienceMillis, int periodMillis) {
+    @CsvSource({"100, 600", "1000, 20000", "2000, 20000"})
+    void noRivalIsHeldBackForLongerThanThePatience(long patienceMillis, int periodMillis) {
         Queues queues = new Queues(patienceMillis, "");
         queues.read(Math.max(20_000, 10L * periodMillis), periodMillis);
         assertThat(queues.rivals).allMatch(rival -> rival.longestGapMillis(0) < periodMillis + patienceMillis + 10);
-    }
-
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void norDoesTheDefaultDelayARivalForLonger() {
-        assertThatThrownBy(() -> aPatienceThatWasChosenDoesNotGrow(Settings.DEFAULT.patienceMs(), 20_000))
-                .isInstanceOf(AssertionError.class);
     }
 
     /** A take needs an item and a reader of its copy. The rival writer for that reader is older than the item, and younger than the take. */
@@ -141,14 +132,14 @@ class TwoPartnersTest {
         assertThat(rivals).allMatch(rival -> rival.longestGapMillis(0) < 1500);
     }
 
-    /** Expected to fail, as the README's known issues say. */
-    @Test
-    void evenIfThatWriterSharesTheItemsPort() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "in=0 q=0 m=0 rare=0 other=1 audit=2", "in=0 q=0 other=0 m=1 rare=1 audit=0"})
+    void evenIfThatWriterSharesTheItemsPort(String placement) {
         Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
                 (in, other, rare, audit) {
                   filter<"value == 1">(in, q) filter<"value == 2">(in, audit)
                   xrouter(q, other, m) sync(m, rare) sync(m, audit)
-                }""", "");
+                }""", placement);
         Service notes = cluster.open("in", "notes");
         Service items = cluster.open("in", "items");
         Service other = cluster.open("other");
@@ -165,7 +156,7 @@ class TwoPartnersTest {
             }
         });
         assertThat(List.of(notes, items)).allMatch(writer -> writer.completions() > 0);
-        assertThatThrownBy(() -> assertThat(rare.completions()).isPositive()).isInstanceOf(AssertionError.class);
+        assertThat(rare.completions()).isGreaterThan(3);
     }
 
     /** A take needs a truck and an order of 3. Other orders come between them, and are dropped, refused or read elsewhere. */
@@ -183,7 +174,7 @@ class TwoPartnersTest {
         "order=0 m=0 out=0 truck=1 spareTruck=1, 600, 20, 2, other"
     })
     void anItemThatDoesNotSuitEndsNoWait(String placement, int periodMillis, int gapMillis, int unsuited, String from) {
-        Lockstep cluster = Lockstep.withPatience(Settings.DEFAULT.patienceMs(), """
+        Lockstep cluster = Lockstep.withPatience(Math.max(periodMillis, Settings.DEFAULT.patienceMs()), """
                 (order, truck, spareOrder, spareTruck, twos, out) {
                   filter<"9 / value == 3">(order, m) filter<"value == 2">(order, twos)
                   xrouter(m, spareOrder, x) xrouter(truck, spareTruck, y) syncdrain(x, y) sync(x, out)
