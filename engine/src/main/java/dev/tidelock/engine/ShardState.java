@@ -63,6 +63,9 @@ public interface ShardState {
         return lead(term, nowNanos, PartMemory.ENDLESS);
     }
 
+    /** An engine that is only to warm up the code of a takeover. It has the parts that were installed last, and so stays cheap among thousands. */
+    Engine rehearse(long nowNanos, Predicate<PartId> halted);
+
     /** Begins to read the backup that is to replace this state, which itself stays as it is. */
     Loader load();
 

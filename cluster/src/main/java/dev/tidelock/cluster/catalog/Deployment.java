@@ -2,6 +2,7 @@ package dev.tidelock.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tidelock.engine.StoredPart;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -115,5 +116,15 @@ public record Deployment(String name, State state, @Nullable StepCount steps) {
     /** The row that follows this one, once the parts of its layout have stopped after so many steps. */
     public Deployment endedBy(State next, long ownSteps) {
         return new Deployment(name, next, new StepCount(layout().id(), earlierSteps(), earlierSteps() + ownSteps));
+    }
+
+    /** Whether it is running, and that is the very part which it has on that shard. */
+    public boolean shouldRun(int shard, StoredPart part) {
+        Layout.PartPlace place = layout().part(shard);
+        return isRunning()
+                && part.deployment() == layout().id()
+                && place != null
+                && place.origin() == part.origin()
+                && place.moves() == part.moves();
     }
 }

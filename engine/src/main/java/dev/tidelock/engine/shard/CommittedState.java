@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy's committed state. */
 public final class CommittedState implements ShardState {
+    private static final int REHEARSED_PARTS = 256;
+
     private final Store store;
     private final Spill spill;
     private final ChunkSink sink;
@@ -201,5 +203,11 @@ public final class CommittedState implements ShardState {
     @Override
     public Engine lead(long term, long nowNanos, PartMemory partMemory, Predicate<PartId> halted) {
         return new Leader(store.copyForLeader(), store.skippedTerms() + term, nowNanos, partMemory, halted);
+    }
+
+    @Override
+    public Engine rehearse(long nowNanos, Predicate<PartId> halted) {
+        return new Leader(
+                store.copyOfLatest(REHEARSED_PARTS), store.skippedTerms() + 1, nowNanos, PartMemory.ENDLESS, halted);
     }
 }

@@ -18,8 +18,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,7 +32,7 @@ public final class Store {
     public static final int STEP_NUMBER_BITS = 46;
 
     private final int shard;
-    private final Map<Long, PartStore> parts = new LinkedHashMap<>();
+    private final SequencedMap<Long, PartStore> parts = new LinkedHashMap<>();
     private final SetMultimap<String, Long> byConnector =
             MultimapBuilder.hashKeys().linkedHashSetValues(1).build();
     private Set<Long> touched = new LinkedHashSet<>();
@@ -248,6 +248,18 @@ public final class Store {
         return copy;
     }
 
+    /** A {@link #copy} of so many parts, those that were installed last. */
+    public Store copyOfLatest(int count) {
+        Store copy = new Store(shard);
+        describe(
+                parts.sequencedValues().reversed().stream()
+                        .limit(count)
+                        .toList()
+                        .reversed(),
+                new StoreCopy(copy));
+        return copy;
+    }
+
     public void writeTo(OutputStream stream) throws IOException {
         Snapshots.write(this, stream);
     }
@@ -266,10 +278,14 @@ public final class Store {
     }
 
     void describe(Consumer<Effect> out) {
+        describe(parts(), out);
+    }
+
+    private void describe(Collection<PartStore> some, Consumer<Effect> out) {
         out.accept(new Effect.ReserveSteps(stepLimit));
         if (skippedTerms > 0) {
             out.accept(new Effect.SkipTerms(skippedTerms));
         }
-        parts().forEach(part -> part.describe(out));
+        some.forEach(part -> part.describe(out));
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.shard.loss;
 
-import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -89,7 +88,7 @@ public final class Losses {
             return "a restore to finish; if it was interrupted, run it again, or use `restore --abandon`";
         }
         Set<String> unknown = new TreeSet<>();
-        for (StoredPart part : holdings.parts()) {
+        for (StoredPart part : holdings.partsInQuestion(catalog)) {
             String name = part.connector();
             Deployment deployment = catalog.deployments().get(name);
             if (part.state() == StoredPart.State.IDLE || holdings.lastOrder(name) > catalog.version()) {
@@ -97,7 +96,7 @@ public final class Losses {
             }
             if (deployment == null
                     || (deployment.isSettled()
-                            && !Strays.shouldRun(shard, part, deployment)
+                            && !deployment.shouldRun(shard, part)
                             && !Strays.isSuperseded(part, deployment))) {
                 unknown.add(name);
             }
@@ -115,14 +114,13 @@ public final class Losses {
 
     /** The connectors of which a part should run on the shard, and is not there. */
     public static List<String> lost(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
-        var parts = Multimaps.index(holdings.parts(), StoredPart::connector);
-        return catalog.deployments()
-                .on(shard)
+        return holdings.held().differingFrom(catalog).stream()
+                .flatMap(name -> Stream.ofNullable(catalog.deployments().get(name)))
                 .filter(deployment -> deployment.isRunning()
                         && deployment.layout().shards().contains(shard)
-                        && parts.get(deployment.name()).stream()
-                                .noneMatch(part -> part.state() != StoredPart.State.IDLE
-                                        && Strays.shouldRun(shard, part, deployment))
+                        && holdings.held().of(deployment.name()).stream()
+                                .noneMatch(part ->
+                                        part.state() != StoredPart.State.IDLE && deployment.shouldRun(shard, part))
                         // An order that the view does not know of yet may have removed a part.
                         && holdings.lastOrder(deployment.name()) <= catalog.version())
                 .map(Deployment::name)

@@ -58,7 +58,7 @@ public final class Strays {
             return List.of();
         }
         List<Order> orders = new ArrayList<>();
-        for (StoredPart part : holdings.parts()) {
+        for (StoredPart part : holdings.partsInQuestion(catalog)) {
             Deployment deployment = catalog.deployments().get(part.connector());
             long fence = holdings.lastOrder(part.connector());
             if (deployment == null || fence > catalog.version()) {
@@ -67,7 +67,7 @@ public final class Strays {
             long stamp = Math.max(fence, catalog.deployments().stamp(part.connector()));
             if (part.state() == StoredPart.State.RUNNING && isSuperseded(part, deployment)) {
                 orders.add(new Order(part, Action.FREEZE, stamp));
-            } else if (part.state() == StoredPart.State.FROZEN && shouldRun(shard, part, deployment)) {
+            } else if (part.state() == StoredPart.State.FROZEN && deployment.shouldRun(shard, part)) {
                 orders.add(new Order(part, Action.THAW, stamp));
             } else if (part.state() == StoredPart.State.FROZEN
                     && wasUndeployedHere(shard, part, deployment)
@@ -77,15 +77,6 @@ public final class Strays {
             }
         }
         return orders;
-    }
-
-    static boolean shouldRun(int shard, StoredPart part, Deployment deployment) {
-        Layout.PartPlace place = deployment.layout().part(shard);
-        return deployment.isRunning()
-                && part.deployment() == deployment.layout().id()
-                && place != null
-                && place.origin() == part.origin()
-                && place.moves() == part.moves();
     }
 
     private static boolean wasUndeployedHere(int shard, StoredPart part, Deployment deployment) {

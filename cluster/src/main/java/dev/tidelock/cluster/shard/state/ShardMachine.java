@@ -10,12 +10,12 @@ import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.automaton.cel.Expressions;
+import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.shard.chunk.CopyChunks;
 import dev.tidelock.engine.Chunk;
 import dev.tidelock.engine.Engine;
 import dev.tidelock.engine.KnownRevisions;
 import dev.tidelock.engine.PartId;
-import dev.tidelock.engine.PartMemory;
 import dev.tidelock.engine.ShardState;
 import dev.tidelock.engine.SpillSpace;
 import dev.tidelock.engine.StoredPart;
@@ -56,7 +56,18 @@ public final class ShardMachine implements StateMachine {
     }
 
     /** The parts and the facts, at one moment. */
-    public record Holdings(List<StoredPart> parts, ShardFacts facts) {
+    public record Holdings(HeldParts held, ShardFacts facts) {
+        public List<StoredPart> parts() {
+            return held.stream().toList();
+        }
+
+        /** Those of the connectors that {@linkplain HeldParts#differingFrom differ from} the catalog. */
+        public List<StoredPart> partsInQuestion(Catalog catalog) {
+            return held.differingFrom(catalog).stream()
+                    .flatMap(name -> held.of(name).stream())
+                    .toList();
+        }
+
         public long lastOrder(String connector) {
             return facts.lastOrder(connector);
         }
@@ -94,7 +105,10 @@ public final class ShardMachine implements StateMachine {
     /** The turns of this term whose records have yet to commit. */
     private Queue<Turn> ownTurns = new ConcurrentLinkedQueue<>();
 
-    // Each is asked for every second and takes a walk over the whole state, so it is kept until the next record.
+    /** As of the last call of {@link #holdings}. */
+    private HeldParts held;
+
+    // Each is asked for often, and so is kept until the next record.
     private @Nullable Holdings holdings;
     private @Nullable Set<Chunk> listedChunks;
 
@@ -113,6 +127,7 @@ public final class ShardMachine implements StateMachine {
         this.leading = leading;
         this.feeds = feeds;
         state = CommittedState.empty(shard, spillSpace, chunks);
+        held = HeldParts.none(shard);
     }
 
     /** Why a piece that has been applied did not count; null if it did. */
@@ -137,7 +152,8 @@ public final class ShardMachine implements StateMachine {
 
     public synchronized Holdings holdings() {
         if (holdings == null) {
-            holdings = new Holdings(current().parts(), facts);
+            held = held.with(current().takeChangedParts());
+            holdings = new Holdings(held, facts);
         }
         return holdings;
     }
@@ -214,6 +230,7 @@ public final class ShardMachine implements StateMachine {
         if (whole != null) {
             feeds.endAll();
             state = whole;
+            held = held.afresh();
             facts = facts.with(new ShardFact.Loaded(piece.stamp()));
             whole.parts().forEach(part -> facts = facts.with(new ShardFact.Order(part.connector(), piece.stamp())));
             used = true;
@@ -239,6 +256,7 @@ public final class ShardMachine implements StateMachine {
         backlog.clear();
         load = new Load();
         state = CommittedState.restore(snapshot, spillSpace, chunks);
+        held = held.afresh();
         Set<HashCode> listed = hashes(state.chunks());
         if (!listed.isEmpty()) {
             chunks.noteRestore(listed);
@@ -261,7 +279,7 @@ public final class ShardMachine implements StateMachine {
     public void warmUp() {
         Engine engine;
         synchronized (this) {
-            engine = state.lead(1, Time.loopNanos(), PartMemory.ENDLESS, facts::isHalted);
+            engine = state.rehearse(Time.loopNanos(), facts::isHalted);
         }
         engine.attach(new BriefHost());
         var _ = engine.turn(Time.loopNanos());

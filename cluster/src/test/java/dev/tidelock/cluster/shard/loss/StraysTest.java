@@ -12,12 +12,14 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Moving;
 import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.cluster.shard.state.HeldParts;
 import dev.tidelock.cluster.shard.state.ShardFact;
 import dev.tidelock.cluster.shard.state.ShardFacts;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.StoredPart;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Shard 1 against a catalog, at version 1, in which deployment 7 of "q" began on that shard. */
@@ -32,7 +34,7 @@ class StraysTest {
 
     private static ShardMachine.Holdings holding(long deployment, int moves, StoredPart.State state, long fence) {
         return new ShardMachine.Holdings(
-                List.of(new StoredPart("q", deployment, 1, moves, state)),
+                HeldParts.none(1).with(Map.of("q", List.of(new StoredPart("q", deployment, 1, moves, state)))),
                 ShardFacts.NONE.with(new ShardFact.Order("q", fence)));
     }
 
