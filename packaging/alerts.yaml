@@ -71,6 +71,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.connector }} has dead letters. `tidelock dead list` gives their causes."
+      - alert: TidelockItemBlocks
+        expr: sum by (connector) (tidelock_blocked_holders) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A step of {{ $labels.connector }} fails on stored items. `tidelock status` names them, and `tidelock dead add` sets one aside."
       - alert: TidelockPortIsFull
         expr: sum by (connector) (tidelock_full_ports) > 0
         for: 5m

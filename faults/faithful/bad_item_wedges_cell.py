@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""A failing expression never wedges a connector: an acknowledged item becomes a dead letter (docs/semantics.md).
+"""A bad item in a cell becomes a dead letter, or is reported and goes by `dead add` (docs/semantics.md).
 
 A text, "x", is put into a component's cell, and the transformer behind it doubles numbers. After a take has met it,
 1 is put, and a reader must get 2. `--shape shift` is a buffer of two cells, whose item moves from the first to the
 second. `--shape readwrite` is the library's, which takes its first item as it is. `--control` leaves the "x" out.
 `--restart` stops and starts the server while it holds the "x". With `--parsed`, the transformer also accepts a
-text of digits. With `--lenient` it passes any text, so no reader fails.
+text of digits. With `--lenient` it passes any text, so no reader fails. A `readwrite`'s item is its total,
+which is never set aside unasked: there a put of 1 is refused first.
 """
 
+from harness import blocked
 from harness.cluster import Cluster, Verdict, options, require, run, say, until
 
 SHIFT = """shift(a?, b!) {
@@ -34,10 +36,15 @@ def case() -> Verdict:
             c.up()
             require(until(lambda: c.call("status").ok, 30), "the server did not come back")
         say("the first take:", c.take("c/out", "early", 1, timeoutMs=500))
+        freed = True
+        if args.shape == "readwrite" and not args.control:
+            refused = c.put("c/in", "refused", 1, 1, timeoutMs=2000).outcome == "refused"
+            freed = refused and blocked.set_aside(c, "c/in", "x")
         put = c.put("c/in", "good", 1, 1, timeoutMs=2000)
         take = c.take("c/out", "reader", 1, timeoutMs=3000)
         dead = c.drain("c/dead-letter")[0]
-    return take.value == 2, f"the put of 1 was {put.outcome}, the take got {take}, and the dead letters are {dead}"
+        right = freed and take.value == 2 and dead == ["x"] * (not args.control) and blocked.is_cleared(c)
+    return right, f"the put of 1 was {put.outcome}, the take got {take}, and the dead letters are {dead}"
 
 
 run(case)

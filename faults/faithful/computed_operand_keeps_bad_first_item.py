@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""A total's first item is set aside "if a reader finds a wrong type or a missing field in it" (docs/semantics.md).
+"""A total on which its reader fails is reported, and goes by `dead add` (docs/semantics.md).
 
-A `readwrite` gets a bad first item, and a take meets it. It must become a dead letter, so that a good put completes
-and the next take sees it. `--way percent` divides a product by a count that is 2.5. `--way default` reads that
+A `readwrite` gets a bad first item, and a take meets it. Once it is set aside, a good put must complete
+and the next take see it. `--way percent` divides a product by a count that is 2.5. `--way default` reads that
 in one transformer, and doubles it in the next. `--way flatten` and `--way sorted` meet a box without a size. With
 `--control` the reader makes the same result by other syntax.
 """
 
+from harness import blocked
 from harness.cluster import Cluster, Verdict, options, run
 
 BODY = '(in, out) { readwrite<"%s">(m, in) transformer<"%s">(m, row) transformer<"%s">(row, out) }'
@@ -27,10 +28,12 @@ def case() -> Verdict:
         c.deploy("c", BODY % (add, plain if args.control else reader, then), parts="import reo.readwrite;")
         c.put("c/in", "writer", 1, bad).check()
         c.take("c/out", "early", 1, timeoutMs=300)
+        freed = blocked.set_aside(c, "c/out", bad)
         put = c.put("c/in", "writer", 2, good, timeoutMs=2000)
         take = c.take("c/out", "reader", 1, timeoutMs=1000)
         dead = c.drain("c/dead-letter")[0]
-    return take.value == result, f"a good put was {put.outcome}, the take {take.outcome}, with {len(dead)} dead letters"
+    right = freed and take.value == result and dead == [bad]
+    return right, f"a good put was {put.outcome}, the take {take.outcome}, with {len(dead)} dead letters"
 
 
 run(case)

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A total's first item stays if "a reader only finds it out of range, as with a divisor of 0 or a short list"
-(docs/semantics.md).
+"""A total is never set aside unasked, also while it is only its first item (docs/semantics.md).
 
 A `readwrite` adds two good items up. A take comes between them, while the reader's expression cannot use the total yet.
 The next take must see both items, and there must be no dead letter. `--control` leaves the early take out.

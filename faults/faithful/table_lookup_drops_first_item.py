@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A reader sets a total's first item aside only for "a wrong type or a missing field in it" (docs/semantics.md).
+"""A total is never set aside unasked, also while it is only its first item (docs/semantics.md).
 
 A `readwrite` adds up 1 and 2. Its reader looks the total up in a table, which has no row for 1, and a take comes
 between the two puts. The next take must see the total 3, and there must be no dead letter. `--control` leaves the early

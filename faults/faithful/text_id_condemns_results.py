@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Bad puts are refused, and cost no good output of a full `jobs` or `join`. A stored item is set aside only if the next
-put "would suit an item that waits behind it" (docs/semantics.md, When an expression fails).
+"""Bad puts are refused, and cost no good output of a full `jobs` or `join`. A stored item is set aside only if it is
+at fault by itself (docs/semantics.md, When an expression fails).
 
 Jobs are bare article ids, and every result is a price, a number. The id that waits to enter is a text, where the others
 are numbers; no expression reads it. Forty texts are put to be added to the prices, and then numbers, which must get

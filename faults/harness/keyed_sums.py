@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 
+from harness import blocked
 from harness.cluster import Cluster, Verdict, background, require
 
 
@@ -23,16 +24,18 @@ def work(c: Cluster, seq: int, result: object) -> None:
     c.put("c/result", "worker", seq, {"ticket": ticket, "value": result}).check()
 
 
-def good_put_gets_through(c: Cluster, produce_six: Callable[[], None]) -> Verdict:
-    """The buffer holds two bad outputs."""
+def good_put_gets_through(c: Cluster, bad: list[str], produce_six: Callable[[], None]) -> Verdict:
+    """The buffer holds two outputs with those texts. Each refuses a put, until an operator sets it aside."""
     mended = background(produce_six)
-    for seq in range(1, 41):
-        time.sleep(0.1)
-        if c.put("c/add", "good", seq, 100, timeoutMs=2000).ok:
-            break
+    freed = 0
+    for seq, text in enumerate(bad, 1):
+        require(c.put("c/add", "good", seq, 100, timeoutMs=2000).outcome == "refused", "a number suited a text")
+        freed += blocked.set_aside(c, "c/add", text)
     mended.result()
+    c.put("c/add", "good", 3, 100, timeoutMs=2000)
     sums, dead = c.drain("c/out")[0], c.drain("c/dead-letter")[0]
-    return sums == [106], f"the sums are {sums}, and {len(dead)} of 2 bad items are dead letters"
+    right = sums == [106] and freed == len(dead) == 2 and blocked.is_cleared(c)
+    return right, f"the sums are {sums}, and {len(dead)} of 2 bad items are dead letters"
 
 
 def bad_puts_cost_nothing(c: Cluster, entrance: str, waiting: object) -> Verdict:

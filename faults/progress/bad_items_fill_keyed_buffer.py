@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Bad items never wedge a connector, also if they fill a `jobs` or a `join` (docs/semantics.md).
+"""Bad items that fill a `jobs` or a `join` are reported, and `dead add` frees it (docs/semantics.md).
 
 Each of two places holds texts where numbers are meant. The producers are mended, and their numbers wait to enter. Then
-numbers are put to be added to the outputs, and one of forty must get its sum. With `--bad results` only the worker
-gave texts, so nothing shows which side is wrong. With `--control` the buffer has room.
+numbers are put to be added to the outputs. Once both texts are set aside, the next must get its sum. With
+`--bad results` only the worker gave texts. With `--control` the buffer has room.
 """
 
 from harness import keyed_sums
@@ -28,7 +28,8 @@ def case() -> Verdict:
             keyed_sums.deploy_jobs(c, places)
         produce(1, "x")
         produce(2, "y")
-        return keyed_sums.good_put_gets_through(c, lambda: produce(3, 3))
+        texts = ["x", "y"] if args.bad == "groups" else ["xx", "yy"]
+        return keyed_sums.good_put_gets_through(c, texts, lambda: produce(3, 3))
 
 
 run(case)

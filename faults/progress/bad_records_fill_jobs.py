@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""Bad items never wedge a connector, also if they fill a `jobs` (docs/semantics.md, When an expression fails).
+"""Bad items that fill a `jobs` are reported, and `dead add` frees it (docs/semantics.md).
 
 As bad_items_fill_keyed_buffer, but a job is a record, and its result is twice its field `n`. Both places hold jobs with
-texts there. The producer is mended, and its job waits to enter. Then numbers are put to be added to the results, and
-one of forty must get its sum. With --control the jobs are bare values.
+texts there. With --control the jobs are bare values.
 """
 
 from harness import keyed_sums
@@ -21,7 +20,7 @@ def case() -> Verdict:
         keyed_sums.deploy_jobs(c, 2)
         produce(1, "1")
         produce(2, "2")
-        return keyed_sums.good_put_gets_through(c, lambda: produce(3, 3))
+        return keyed_sums.good_put_gets_through(c, ["11", "22"], lambda: produce(3, 3))
 
 
 run(case)

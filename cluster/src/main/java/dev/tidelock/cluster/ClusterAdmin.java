@@ -36,6 +36,10 @@ public interface ClusterAdmin {
 
     Dead.Page listDead(Dead.Listing request);
 
+    Dead.First firstItem(Dead.Look request);
+
+    Dead.Added addDead(Dead.Addition request);
+
     Dead.Outcome retryDead(Dead.Choice request);
 
     Dead.Outcome dropDead(Dead.Choice request);

@@ -5,11 +5,13 @@ import com.google.common.collect.Lists;
 import dev.tidelock.cli.Failure;
 import dev.tidelock.cli.backup.Transfers;
 import dev.tidelock.client.Tidelock;
+import dev.tidelock.client.TidelockException;
 import dev.tidelock.cluster.api.Dead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "dead",
         header = {
-            "List, retry or drop the items on which an expression failed.",
+            "List, add, retry or drop the items on which an expression failed.",
             "",
             "  tidelock dead list orders",
             "  tidelock dead retry orders --all"
@@ -57,13 +59,59 @@ final class DeadCommand {
                     letter.id(),
                     letter.at(),
                     letter.buffer(),
-                    letter.omitted()
-                            ? "(too large)"
-                            : Ascii.truncate(Output.oneLine(letter.value()), CHARACTERS_SHOWN, "..."),
+                    letter.omitted() ? "(too large)" : shortened(letter.value()),
                     letter.error()
                 });
             });
         }
+    }
+
+    @Command(
+            name = "add",
+            header = {
+                "Set the first item of a buffer, or a cell's, aside as a dead letter.",
+                "",
+                "  tidelock dead add orders 'in->pool' --item 5f0c3a9e1b7d2c41"
+            },
+            description = "It frees a buffer or cell that `status` calls blocked.")
+    void add(
+            @Parameters(paramLabel = "CONNECTOR", description = "The connector.") String connector,
+            @Parameters(paramLabel = "BUFFER_OR_CELL", description = "As `status` and `why` name it.") String holder,
+            @Option(
+                            names = "--item",
+                            paramLabel = "ID",
+                            description =
+                                    "Only if the first item is still this one, as `why` names it. It is then safe to repeat.")
+                    @Nullable
+                    String item,
+            @Mixin ClusterOption cluster,
+            @Mixin Output output) {
+        try (Tidelock connection = cluster.connect()) {
+            Transfers.Admin admin = ClusterOption.admin(connection);
+            Dead.First first = item == null
+                    ? admin.call("dead-first", new Dead.Look(connector, holder, true), Dead.First.class)
+                    : new Dead.First(holder, item, "null", false, true);
+            try {
+                Dead.Added added = admin.call(
+                        "dead-add", new Dead.Addition(connector, first.buffer(), first.item()), Dead.Added.class);
+                output.report(
+                        added,
+                        () -> Output.line("Item " + added.item() + " of " + added.buffer() + " is a dead letter"
+                                + (first.omitted() ? "." : ": " + shortened(first.value()))));
+            } catch (TidelockException e) {
+                // Without the id, a repeat could set the next item aside too.
+                if (item == null && e.code() == TidelockException.Code.UNREACHABLE) {
+                    Output.note("To repeat this for the same item: "
+                            + cluster.commandLine(
+                                    List.of("dead", "add", connector, first.buffer(), "--item", first.item())));
+                }
+                throw e;
+            }
+        }
+    }
+
+    private static String shortened(String value) {
+        return Ascii.truncate(Output.oneLine(value), CHARACTERS_SHOWN, "...");
     }
 
     @Command(

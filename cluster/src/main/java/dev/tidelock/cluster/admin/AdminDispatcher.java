@@ -43,6 +43,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
 import dev.tidelock.cluster.shard.copy.Copies;
+import dev.tidelock.cluster.shard.order.FirstItemOrders;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.net.environment.Chance;
@@ -132,6 +133,7 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     public void serve(Copies copies) {
         inspector.serve(copies);
+        FirstItemOrders.serve(calls, copies);
         Census.serve(calls);
     }
 
@@ -162,6 +164,20 @@ public final class AdminDispatcher implements ClusterAdmin {
         try (WorkPool.Lease memory = MemoryPlan.ofServer().work.new Lease(WorkPool.Task.QUESTION, 0)) {
             return inspector.letters(layout).list(request, memory);
         }
+    }
+
+    @Override
+    public Dead.First firstItem(Dead.Look request) {
+        return holders(request.connector()).first(request);
+    }
+
+    @Override
+    public Dead.Added addDead(Dead.Addition request) {
+        return holders(request.connector()).setAside(request);
+    }
+
+    private Holders holders(String connector) {
+        return new Holders(connector, () -> lookFor(connector).catalog(), calls, leaderCalls);
     }
 
     @Override

@@ -21,6 +21,7 @@ import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.slow.Symptom;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.Connector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class Census {
     private final Set<String> congested = new HashSet<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
+    private final ListMultimap<Long, PartReport.Blockage> blockages = ArrayListMultimap.create();
     private final Map<Long, String> asleep = new HashMap<>();
     private final List<Enrolment> members;
 
@@ -82,6 +84,8 @@ final class Census {
             congested.addAll(survey.congested());
             survey.fills().forEach(fills::add);
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
+            Objects.requireNonNullElse(survey.blocked(), List.<Queries.Blocked>of())
+                    .forEach(blocked -> blockages.put(blocked.deployment(), blocked.blockage()));
             asleep.putAll(Objects.requireNonNullElse(survey.asleep(), Map.of()));
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
@@ -171,7 +175,8 @@ final class Census {
 
     /** The servers have also told of their troubled parts, whichever page those are on. */
     private List<String> laterProblems(StatusPage page) {
-        Stream<Deployment> troubled = Stream.of(asleep.keySet(), fullPorts.keySet(), fills.deployments())
+        Stream<Deployment> troubled = Stream.of(
+                        asleep.keySet(), fullPorts.keySet(), blockages.keySet(), fills.deployments())
                 .flatMap(Set::stream)
                 .distinct()
                 .sorted()
@@ -408,6 +413,9 @@ final class Census {
         Stream<String> problems = Streams.concat(
                 Stream.ofNullable(asleep.get(layout.id())),
                 backlogs.stream().flatMap(backlog -> Problems.heldBack(deployment, backlog).stream()),
+                blockages.get(layout.id()).stream()
+                        .map(blockage -> Problems.blocked(deployment, blockage))
+                        .distinct(),
                 fullPorts.get(layout.id()).stream()
                         .map(full -> Problems.fullPort(deployment, full.port(), full.cause())),
                 Problems.ofChange(deployment).stream(),

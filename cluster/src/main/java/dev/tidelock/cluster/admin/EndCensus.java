@@ -4,6 +4,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.PartReport.EndReport;
 import dev.tidelock.model.End;
 import java.time.Duration;
@@ -27,6 +28,8 @@ final class EndCensus {
     private final Map<EndName, EndReport> ends = new LinkedHashMap<>();
     private final Map<String, Layout.BufferPlace> buffers = new LinkedHashMap<>();
     private final List<Layout.BufferPlace> filledCells = new ArrayList<>();
+    private final Map<String, Integer> holders = new HashMap<>();
+    private final List<PartReport.Blockage> blockages = new ArrayList<>();
     private final Fills fills = new Fills();
     private final Set<Integer> silent;
     private final Map<Integer, String> asleep = new HashMap<>();
@@ -44,6 +47,10 @@ final class EndCensus {
                         asleep.put(shard, part.whyAsleep());
                     }
                     part.all().forEach(end -> ends.put(new EndName(end.kind(), end.name()), end));
+                    blockages.addAll(part.blockages());
+                    part.all().stream()
+                            .filter(end -> end.kind() == End.Kind.POP || end.kind() == End.Kind.CELL)
+                            .forEach(end -> holders.put(end.name(), shard));
                     part.all().stream()
                             .filter(end -> end.kind() == End.Kind.CELL && end.waiting() > 0)
                             .forEach(cell -> filledCells.add(asBuffer(cell, shard)));
@@ -69,6 +76,19 @@ final class EndCensus {
     /** The cells that hold something other than their initial content, each as a buffer of one place. */
     List<Layout.BufferPlace> filledCells() {
         return filledCells;
+    }
+
+    /** The shard of each cell, and of each end by which a buffer's items leave. */
+    Map<String, Integer> holders() {
+        return holders;
+    }
+
+    boolean isCell(String name) {
+        return get(End.Kind.CELL, name) != null;
+    }
+
+    List<PartReport.Blockage> blockages() {
+        return blockages;
     }
 
     Collection<EndReport> all() {

@@ -15,6 +15,7 @@ import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.engine.Explanation;
+import dev.tidelock.engine.PartReport;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.End;
 import dev.tidelock.model.Operation;
@@ -95,6 +96,7 @@ final class Inquiry {
         }
         Wording wording = wording(causes, reached);
         List<Why.Cause> worded = new ArrayList<>(gatherings());
+        worded.addAll(blockages(wording.ends(), causes, reached));
         worded.addAll(wording.of(port, causes));
         if (!open.isEmpty()) {
             String text =
@@ -103,6 +105,34 @@ final class Inquiry {
         }
         return new Why.Reply(
                 address, worded, BufferBacklogs.ofEnds(layout, wording.ends().all().stream()), unconfirmed);
+    }
+
+    /** Those in the regions that the causes lead to. A keyed buffer's contents may wait at any output, so then all count. */
+    private List<Why.Cause> blockages(EndCensus ends, Set<Explanation.Cause> causes, Set<EndAt> reached) {
+        List<PartReport.Blockage> met = ends.blockages().stream()
+                .filter(blockage -> causes.stream().anyMatch(Explanation.Cause::inside)
+                        || reached.stream().anyMatch(end -> end.place().region() == blockage.region()))
+                .limit(Problems.MOST_HOLDERS)
+                .toList();
+        var holders = new Holders(deployment.name(), () -> catalog, calls, leaderCalls);
+        Map<String, Optional<String>> advice = calls.answers(
+                met.stream()
+                        .flatMap(blockage -> blockage.holders().stream().limit(Problems.MOST_HOLDERS))
+                        .distinct()
+                        .toList(),
+                holders::advice);
+        return Stream.concat(
+                        met.stream()
+                                .map(blockage -> new Why.Cause(
+                                        "blocked",
+                                        blockage.holders().getFirst(),
+                                        null,
+                                        Problems.failure(deployment, blockage))),
+                        advice.entrySet().stream()
+                                .flatMap(holder -> holder.getValue().stream()
+                                        .map(text -> new Why.Cause("suspect", holder.getKey(), null, text))))
+                .distinct()
+                .toList();
     }
 
     /** An engine does not know that its shard can commit nothing. */
@@ -187,6 +217,7 @@ final class Inquiry {
                         layout.buffers().stream()
                                 .flatMap(buffer -> Stream.of(
                                         buffer.writer().shard(), buffer.reader().shard())),
+                        answered.stream(),
                         causes.stream().map(Explanation.Cause::shard),
                         reached.stream().map(end -> end.place().shard()))
                 .filter(shard ->

@@ -7,12 +7,16 @@ import dev.tidelock.cluster.catalog.Changing;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.State;
+import dev.tidelock.engine.PartReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What is wrong with a connector whose shards are healthy, in the words of {@code status} and {@code why}. */
 final class Problems {
+    /** A wide step can fail on very many items. */
+    static final int MOST_HOLDERS = 4;
+
     private Problems() {}
 
     static String fullPort(Deployment deployment, String port, String cause) {
@@ -27,6 +31,29 @@ final class Problems {
                 Optional.of("the change to " + deployment.name() + " is stuck: " + stranded.why());
             default -> Optional.empty();
         };
+    }
+
+    static String blocked(Deployment deployment, PartReport.Blockage blockage) {
+        return "%s; `tidelock inspect %s` shows the items, and `%s` sets the first of one aside"
+                .formatted(
+                        failure(deployment, blockage),
+                        deployment.name(),
+                        deadAdd(deployment.name(), blockage.holders().getFirst()));
+    }
+
+    static String failure(Deployment deployment, PartReport.Blockage blockage) {
+        List<String> holders = blockage.holders();
+        String named = String.join(" and ", holders.subList(0, Math.min(holders.size(), MOST_HOLDERS)))
+                + (holders.size() > MOST_HOLDERS ? " and " + (holders.size() - MOST_HOLDERS) + " more" : "");
+        return (blockage.refusedPut()
+                        ? "%s may be blocked at %s: a put was refused there, and nothing shows whose item is at fault: %s"
+                        : "%s is blocked at %s: no item is shown to be at fault, but %s")
+                .formatted(deployment.name(), named, blockage.error());
+    }
+
+    /** The name of a buffer or cell has signs that a shell would read. */
+    static String deadAdd(String connector, String holder) {
+        return "tidelock dead add " + connector + " '" + holder.replace("'", "'\\''") + "'";
     }
 
     /** Running out of places is what the connector asks for, and so no problem. */

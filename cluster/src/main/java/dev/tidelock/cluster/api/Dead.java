@@ -36,6 +36,34 @@ public final class Dead {
             @Nullable String error,
             @Nullable String at) {}
 
+    /**
+     * Asks for the first item of a buffer, or a cell's.
+     *
+     * @param buffer a buffer, an output of a keyed one, or a cell
+     * @param asText as in {@link Inspect}
+     */
+    public record Look(String connector, String buffer, boolean asText) {}
+
+    /**
+     * That item.
+     *
+     * @param buffer the output, if a keyed buffer was named
+     * @param item its id, which no later item has. A change of the connector gives it another.
+     * @param omitted whether the value is too large to show
+     */
+    public record First(
+            String buffer,
+            String item,
+            @JsonRawValue String value,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean opaque,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitted) {}
+
+    /** Sets aside the item that has this id of a {@link First}, if it is still the first. */
+    public record Addition(String connector, String buffer, String item) {}
+
+    /** The item is a dead letter, by this call or by an earlier one. */
+    public record Added(String buffer, String item) {}
+
     /** The letters to retry or to drop. */
     public record Choice(String connector, List<String> ids) {}
 

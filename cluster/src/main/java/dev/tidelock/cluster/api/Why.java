@@ -16,7 +16,8 @@ public record Why(String port) {
     /**
      * One thing that is missing.
      *
-     * @param kind no-put, no-take, earlier-seq, buffer-full, buffer-empty, buffer-unread, in-doubt, over-limit, unreachable, structure, or
+     * @param kind no-put, no-take, earlier-seq, buffer-full, buffer-empty, buffer-unread, in-doubt, over-limit, unreachable, structure,
+     *     blocked for a failure in which no item is shown to be at fault, suspect for each item of that,
      *     incomplete if there was no time to follow every buffer, or hidden if the token does not cover it
      * @param name of the port, buffer, cell or shard
      * @param server where the cause lies

@@ -43,7 +43,7 @@ class CensusTest {
         var copy = new CopyReport(
                 SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false, false);
         var survey = new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -68,6 +68,7 @@ class CensusTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                null,
                 null,
                 null,
                 Map.of("s1", why, "s2", why),
@@ -117,7 +118,7 @@ class CensusTest {
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
         var none = new Queries.Survey(
-                List.of(), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -135,6 +136,6 @@ class CensusTest {
 
     private static Queries.Survey survey(CopyReport copy) {
         return new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
     }
 }

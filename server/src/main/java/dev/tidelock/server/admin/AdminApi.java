@@ -89,6 +89,9 @@ public final class AdminApi implements AutoCloseable {
                         "dead-list", onConnector(Dead.Listing.class, Dead.Listing::connector, ClusterAdmin::listDead)),
                 Map.entry(
                         "dead-retry", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::retryDead)),
+                Map.entry("dead-first", onConnector(Dead.Look.class, Dead.Look::connector, ClusterAdmin::firstItem)),
+                Map.entry(
+                        "dead-add", onConnector(Dead.Addition.class, Dead.Addition::connector, ClusterAdmin::addDead)),
                 Map.entry("dead-drop", onConnector(Dead.Choice.class, Dead.Choice::connector, ClusterAdmin::dropDead)),
                 Map.entry("move", onConnector(Move.class, Move::connector, ClusterAdmin::move)),
                 Map.entry("inspect", onConnector(Inspect.class, Inspect::connector, ClusterAdmin::inspect)),

@@ -52,6 +52,7 @@ public record PartSample(
     private static boolean isTroubled(PartReport part) {
         return part.whyAsleep() != null
                 || part.outOfStep()
+                || !part.blockages().isEmpty()
                 || part.ends().stream()
                         .anyMatch(end -> end.closedToNewClients() != null
                                 || end.storageLimit() != null

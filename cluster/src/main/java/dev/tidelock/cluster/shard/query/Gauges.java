@@ -222,6 +222,15 @@ public final class Gauges {
         buffers.backlogs().forEach(backlog -> addBacklog(all, name, backlog));
         all.add(gauge("dead_letters", "Items here that an expression failed on", labels, buffers.deadLetters()));
         all.add(gauge(
+                "blocked_holders",
+                "Buffers and cells on whose items a step has failed here, though none is shown to be at fault",
+                labels,
+                parts.stream()
+                        .flatMap(part -> part.blockages().stream())
+                        .flatMap(blockage -> blockage.holders().stream())
+                        .distinct()
+                        .count()));
+        all.add(gauge(
                 "port_clients",
                 "Names that the ports here remember",
                 labels,

@@ -52,7 +52,12 @@ public final class Queries {
 
     /** Empty if the part is not there. */
     public record Ends(
-            List<PartReport.EndReport> all, @Nullable String whyAsleep) {}
+            List<PartReport.EndReport> all, @Nullable String whyAsleep, List<PartReport.Blockage> blockages) {
+        /** Release 0.5.0 reports no blockages. */
+        public Ends {
+            blockages = Objects.requireNonNullElse(blockages, List.of());
+        }
+    }
 
     /** See {@link Admin#streams}. */
     public record Streams(Map<String, Set<String>> byPort) {}
@@ -71,7 +76,7 @@ public final class Queries {
 
     /** JSON text as it was sent, or opaque bytes as {@code {"base64": "…"}}. */
     public record Item(String json, boolean opaque) {
-        static Item of(Value value) {
+        public static Item of(Value value) {
             return new Item(
                     value.opaque()
                             ? "{\"base64\":\""
@@ -96,6 +101,7 @@ public final class Queries {
      * @param fault why it turns all clients away, in words that follow "which"
      * @param slow the slow ones among itself and its peers, with the reasons
      * @param asleep by deployment, why its part sleeps; null from release 0.4.0
+     * @param blocked null from release 0.5.0
      * @param congested the peers that it hears, but late
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
@@ -104,6 +110,7 @@ public final class Queries {
             List<Fill> fills,
             List<FullPort> fullPorts,
             @Nullable Map<Long, String> asleep,
+            @Nullable List<Blocked> blocked,
             @Nullable String fault,
             Map<String, Symptom> slow,
             Set<String> congested,
@@ -111,6 +118,9 @@ public final class Queries {
             int newestLevel,
             Status.@Nullable Certificate certificate,
             Status.@Nullable BugsMet bugs) {}
+
+    /** What blocks some of a deployment's buffers and cells. */
+    public record Blocked(long deployment, PartReport.Blockage blockage) {}
 
     /** A port that turns new clients away, and why. */
     public record FullPort(long deployment, String port, String cause) {}
@@ -236,6 +246,9 @@ public final class Queries {
                                 PartReport::deployment,
                                 part -> Objects.requireNonNull(part.whyAsleep()),
                                 (first, _) -> first)),
+                parts.stream()
+                        .flatMap(part -> part.blockages().stream().map(met -> new Blocked(part.deployment(), met)))
+                        .toList(),
                 fault.get().orElse(null),
                 slowWatch.verdicts(),
                 slowWatch.congestedPeers(),
@@ -279,8 +292,8 @@ public final class Queries {
 
     private static Ends ends(Admin admin, PartOf part) {
         return admin.report(part.deployment())
-                .map(report -> new Ends(report.ends(), report.whyAsleep()))
-                .orElse(new Ends(List.of(), null));
+                .map(report -> new Ends(report.ends(), report.whyAsleep(), report.blockages()))
+                .orElse(new Ends(List.of(), null, List.of()));
     }
 
     private Items items(ItemsOf of) {
