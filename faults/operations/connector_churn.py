@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""One short-lived connector for each vessel call: it is deployed, passes one item, and is undeployed. At most 16 live at
-once, so the last calls cost the servers at most half as much again as the cheapest. `--forget` also erases each name."""
+"""One short-lived connector for each vessel call: it is deployed, passes one item, and is undeployed. At most 16 live
+at once, so the last calls cost the servers at most half as much again as the cheapest. `--forget` also erases each
+name."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""One small queue for each customer. With more of them than one answer lists, each is still reached by `status`, `top` and
-/metrics, `status --check` finds a problem on the last page, and all of them run again after every server is killed.
-The last deploys cost the servers at most twice what the cheapest did, and a neighbour's put waits under a second."""
+"""One small queue for each customer. With more of them than one answer lists, each is still reached by `status`,
+`top` and /metrics, `status --check` finds a problem on the last page, and all of them run again after every server is
+killed. The last deploys cost the servers at most twice what the cheapest did, and a neighbour's put waits under a
+second."""
 
 import json
 import re

@@ -14,13 +14,17 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.model.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
 record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
+    private static final int NEAR_NAMES = 250;
+
     private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
 
     @Override
@@ -95,6 +99,14 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
     @Override
     public List<String> connectors() {
         return view.get().connectors();
+    }
+
+    @Override
+    public List<String> connectorsNear(String name) {
+        NavigableSet<String> all = view.get().deployments().deployed();
+        return Stream.of(all.headSet(name, false).descendingSet(), all.tailSet(name, true))
+                .flatMap(side -> side.stream().limit(NEAR_NAMES))
+                .toList();
     }
 
     @Override

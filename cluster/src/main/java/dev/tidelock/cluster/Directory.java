@@ -40,6 +40,11 @@ public interface Directory {
     /** The names of the deployed connectors. */
     List<String> connectors();
 
+    /** Those of them among which to look for what a mistyped name meant: a few hundred that sort next to it. */
+    default List<String> connectorsNear(String name) {
+        return connectors();
+    }
+
     /** The names of a connector's ports; empty if it is not deployed. */
     List<String> ports(String connector);
 

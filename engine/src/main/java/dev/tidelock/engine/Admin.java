@@ -214,6 +214,9 @@ public interface Admin {
     /** The parts whose connectors limit their backlogs, or go on in other parts. */
     List<BacklogUse> backlogUses();
 
+    /** Those of them that {@linkplain BacklogUse#matters matter}, or have heard of another part that does. The rest cost nothing. */
+    List<BacklogUse> limitedBacklogUses();
+
     /**
      * Sets the parts' {@link StorageLimit}s, for this term.
      *

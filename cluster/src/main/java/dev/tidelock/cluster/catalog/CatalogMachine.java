@@ -23,7 +23,7 @@ public final class CatalogMachine implements StateMachine {
     public record Entry(Catalog delta, Map<Long, ByteString> definitions) implements Snapshot {
         @Override
         public void writeTo(OutputStream output) throws IOException {
-            Codec.write(this).writeTo(output);
+            Codec.write(this, output);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
@@ -12,6 +13,8 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest committed catalog that this server has heard of, from whatever source. It moves forward within one {@link History},
@@ -23,6 +26,12 @@ public final class CatalogView {
     /** A version that is handed out for a while, although later ones come. */
     private record Edition(Catalog catalog, Deadline until) {}
 
+    private record Whole(long version, Supplier<ByteString> packed, Deadline until) {}
+
+    /** A catalog with so many connectors may take longer to pack than a call waits. */
+    private static final int LARGE = 10_000;
+
+    private static final Duration WHOLE_LIFE = Duration.ofMinutes(1);
     private static final Duration EDITION_LIFE_PER_SERVER = Duration.ofNanos(500_000);
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -36,6 +45,8 @@ public final class CatalogView {
     private volatile boolean everConfirmed;
     // Guarded by this.
     private Edition edition = new Edition(Catalog.EMPTY, Deadline.after(Duration.ZERO));
+
+    private @Nullable Whole whole;
 
     public CatalogView(Catalog stored) {
         catalog = stored;
@@ -106,6 +117,23 @@ public final class CatalogView {
         return delta(current.catalog(), version);
     }
 
+    /** For the {@link #update} of a server that has no view. A large catalog is packed once for all its tries, also while later versions come. */
+    public ByteString whole() {
+        return isLarge(catalog) ? recentWhole().packed().get() : sharedDeltaSince(0, 1);
+    }
+
+    private static boolean isLarge(Catalog some) {
+        return some.deployments().rows().size() >= LARGE;
+    }
+
+    private synchronized Whole recentWhole() {
+        Catalog now = catalog;
+        if (whole == null || whole.until().passed() || !now.history().contains(whole.version())) {
+            whole = new Whole(now.version(), Suppliers.memoize(() -> Codec.pack(now)), Deadline.after(WHOLE_LIFE));
+        }
+        return whole;
+    }
+
     private synchronized Edition edition() {
         if (edition.catalog().version() < catalog.version() && edition.until().passed()) {
             Duration life = EDITION_LIFE_PER_SERVER.multipliedBy(
@@ -127,7 +155,12 @@ public final class CatalogView {
      * @param source gives its {@link #deltaSince} a version
      */
     public void update(LongFunction<ByteString> source) {
+        boolean wasEmpty = !known();
         update(source, false);
+        if (wasEmpty && isLarge(catalog)) {
+            // What came may be a minute old.
+            update(source, false);
+        }
     }
 
     /** As {@link #update}, from a leader, which sends its whole catalog in place of a view that it has given up. */
@@ -171,6 +204,7 @@ public final class CatalogView {
             if (next.version() == 0) {
                 edition = new Edition(next, Deadline.after(Duration.ZERO));
                 deltas.clear();
+                whole = null;
             }
             catalog = next;
             woken = changed;

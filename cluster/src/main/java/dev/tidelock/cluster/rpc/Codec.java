@@ -35,6 +35,11 @@ public final class Codec {
         return Json.write(MAPPER, value);
     }
 
+    /** For what is too large to be held twice. It leaves the stream open. */
+    public static void write(Object value, OutputStream output) throws IOException {
+        MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(output, value);
+    }
+
     public static <T> T read(ByteString json, Class<T> type) {
         return Json.read(MAPPER, json, type);
     }
@@ -43,7 +48,7 @@ public final class Codec {
     public static ByteString pack(Object value) {
         ByteString.Output packed = ByteString.newOutput();
         try (OutputStream out = new GZIPOutputStream(packed)) {
-            MAPPER.writeValue(out, value);
+            write(value, out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -44,7 +44,7 @@ public final class BacklogQuota {
     private final long shortBytes;
     private final long mostBytesForWork;
     private final long mostBytesForMoves;
-    private final DiskAllowance disk;
+    private final Quotas quotas;
     private final Chore review;
     private Runnable watcher = () -> {};
     private long bytes;
@@ -58,8 +58,8 @@ public final class BacklogQuota {
     private boolean othersLackDisk;
     private List<String> othersMarks = List.of();
 
-    BacklogQuota(PartStore store, boolean isSpread, DiskAllowance disk, Consumer<Runnable> soon) {
-        this.disk = disk;
+    BacklogQuota(PartStore store, boolean isSpread, Quotas quotas, Consumer<Runnable> soon) {
+        this.quotas = quotas;
         this.isSpread = isSpread;
         review = new Chore(soon, () -> watcher.run());
         part = store.part();
@@ -70,6 +70,7 @@ public final class BacklogQuota {
         mostBytesForWork = LongMath.saturatedAdd(maxBytes, maxBytes / EXCESS_SHARE + SLACK_BYTES);
         mostBytesForMoves = LongMath.saturatedMultiply(2, LongMath.saturatedAdd(maxBytes, SLACK_BYTES));
         partBytes = isSpread && isLimited() ? Math.min(maxBytes, heldBytes(store) + maxBytes / FIRST_SHARE) : maxBytes;
+        noteConcern();
     }
 
     private static long heldBytes(PartStore store) {
@@ -108,7 +109,7 @@ public final class BacklogQuota {
     public void add(long moreBytes) {
         long before = bytes;
         bytes += moreBytes;
-        disk.noteHeld(bytes);
+        quotas.noteHeld(bytes);
         boolean growsPastLimit = moreBytes > 0 && bytes >= partBytes;
         if (isLimited()
                 && (growsPastLimit
@@ -186,39 +187,38 @@ public final class BacklogQuota {
 
     /** For anything that keeps chunks. */
     public boolean isTooMuchForDisk(long diskBytes) {
-        return diskBytes > disk.bufferBytes();
+        return diskBytes > quotas.bufferDiskBytes();
     }
 
     /** Whether the disk has no room for that buffer, even to finish work that is under way. */
     public boolean fillsDisk(Items buffer) {
-        return disk.bufferBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
+        return quotas.bufferDiskBytes() < LEAST_DISK_BYTES && isTooMuchForDisk(buffer.diskBytes());
     }
 
     /** Whether a disk is down to its reserve. */
     public boolean isDiskFull() {
-        return disk.bufferBytes() == 0;
+        return quotas.bufferDiskBytes() == 0;
     }
 
     public void setLacksDisk(boolean lacks) {
         lacksDisk = lacks;
-        if (lacks) {
-            disk.noteShortage();
-        }
+        noteConcern();
     }
 
     /** See {@link BacklogUse#marks}. */
     public void setMarks(List<String> newMarks) {
         marks = newMarks;
+        noteConcern();
     }
 
     public List<String> othersMarks() {
         return othersMarks;
     }
 
-    /** Takes in the {@link DiskAllowance}, and what the other parts say. See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
+    /** Takes in the shard's {@link Quotas}, and what the other parts say. See {@link dev.tidelock.engine.Admin#limitBacklogs}. */
     public void limit(@Nullable List<BacklogUse> others) {
         boolean applied = applies();
-        disk.noteHeld(bytes);
+        quotas.noteHeld(bytes);
         if (others != null) {
             othersBytes = others.stream().mapToLong(BacklogUse::bytes).sum();
             othersLackDisk = others.stream().anyMatch(BacklogUse::lacksDisk);
@@ -228,8 +228,17 @@ public final class BacklogQuota {
                 partBytes = shareBytes > 0 ? bytes + shareBytes : 0;
             }
         }
-        if (applied || applies() || bytes >= disk.bufferBytes()) {
+        noteConcern();
+        if (applied || applies() || bytes >= quotas.bufferDiskBytes()) {
             watcher.run();
+        }
+    }
+
+    private void noteConcern() {
+        if (applies() || !marks.isEmpty() || !othersMarks.isEmpty()) {
+            quotas.concerned().add(part.deployment());
+        } else {
+            quotas.concerned().remove(part.deployment());
         }
     }
 }

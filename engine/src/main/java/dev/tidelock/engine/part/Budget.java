@@ -80,7 +80,7 @@ public final class Budget {
         }
     }
 
-    public final DiskAllowance disk = new DiskAllowance();
+    public final Quotas quotas = new Quotas();
 
     final Context context;
     final Set<Account> accounts = new LinkedHashSet<>();

@@ -90,7 +90,7 @@ public final class LivePart {
         this.backlog = new BacklogQuota(
                 store,
                 isSpread,
-                budget.disk,
+                budget.quotas,
                 context.timers.afterMillis(5 + store.ends().size() / 50));
         this.changedInRecord = new long[store.ends().size()];
         this.rest =

@@ -2,6 +2,7 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tidelock.engine.Admin;
@@ -87,9 +88,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     private final Map<Long, AssembledPart> parts = new LinkedHashMap<>();
     private final Map<String, List<AssembledPart>> byConnector = new HashMap<>();
     private final Set<AssembledPart> haltedParts = new LinkedHashSet<>();
-
-    /** Those that have a {@link BacklogUse}. */
-    private final Set<AssembledPart> sharingLimits = new LinkedHashSet<>();
 
     private final Peers peers = new Peers();
     private final PartSampler sampler;
@@ -629,15 +627,24 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     @Override
     public List<BacklogUse> backlogUses() {
-        return alive(sharingLimits).stream()
-                .flatMap(part -> part.live.backlog.use().stream())
-                .toList();
+        return usesOf(alive());
+    }
+
+    @Override
+    public List<BacklogUse> limitedBacklogUses() {
+        return usesOf(aliveOf(budget.quotas.concerned()));
+    }
+
+    private static List<BacklogUse> usesOf(List<AssembledPart> some) {
+        return some.stream().flatMap(part -> part.live.backlog.use().stream()).toList();
     }
 
     @Override
     public void limitBacklogs(long bufferDiskBytes, Map<Long, List<BacklogUse>> others) {
         forEach(
-                budget.disk.set(bufferDiskBytes) ? alive() : alive(sharingLimits),
+                budget.quotas.setBufferDiskBytes(bufferDiskBytes)
+                        ? alive()
+                        : aliveOf(new TreeSet<>(Sets.union(budget.quotas.concerned(), others.keySet()))),
                 part -> part.live.backlog.limit(others.get(part.live.deployment())));
     }
 
@@ -670,7 +677,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         budget.countEnded(-part.endedBytes);
         parts.remove(part.live.deployment());
         haltedParts.remove(part);
-        sharingLimits.remove(part);
+        budget.quotas.concerned().remove(part.live.deployment());
         noteComingOrGoing(part);
         byConnector.computeIfPresent(part.store.part().connector(), (_, deployments) -> {
             deployments.remove(part);
@@ -691,9 +698,7 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
         if (part.halted) {
             haltedParts.add(part);
         }
-        if (part.live.backlog.use().isPresent()) {
-            sharingLimits.add(part);
-        }
+
         noteComingOrGoing(part);
         byConnector
                 .computeIfAbsent(store.part().connector(), name -> new ArrayList<>())
@@ -715,6 +720,12 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
 
     private List<AssembledPart> alive() {
         return alive(parts.values());
+    }
+
+    private List<AssembledPart> aliveOf(Set<Long> deployments) {
+        return alive(deployments.stream()
+                .flatMap(id -> Stream.ofNullable(parts.get(id)))
+                .toList());
     }
 
     private static List<AssembledPart> alive(Collection<AssembledPart> some) {

@@ -249,7 +249,8 @@ public final class Ports {
             return "no connector named '" + client.connector() + "' is deployed"
                     + NearNames.suggest(
                             client.connector(),
-                            directory.connectors().stream().filter(name -> client.maySee(name + "/" + client.port())));
+                            directory.connectorsNear(client.connector()).stream()
+                                    .filter(name -> client.maySee(name + "/" + client.port())));
         }
         return "the connector '" + client.connector() + "' has no port named '" + client.port() + "'"
                 + NearNames.suggest(

@@ -94,7 +94,7 @@ public final class Follower {
      * @param joined run once the view names copies that this server may start
      */
     public void start(Consumer<List<String>> found, Runnable joined) {
-        calls.serve(FETCH, version -> version == 0 ? view.sharedDeltaSince(0, 1) : view.deltaSince(version));
+        calls.serve(FETCH, version -> version == 0 ? view.whole() : view.deltaSince(version));
         newcomer = !view.known();
         var _ = calls.background(() -> {
             founding.findCluster(sources -> fetchFrom(sources, FETCH_TIMEOUT), found);

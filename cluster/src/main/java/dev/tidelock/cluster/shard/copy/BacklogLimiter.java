@@ -3,6 +3,9 @@ package dev.tidelock.cluster.shard.copy;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.catalog.Catalog;
+import dev.tidelock.cluster.catalog.Deployment;
+import dev.tidelock.cluster.catalog.Deployments;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
@@ -18,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
@@ -63,7 +67,11 @@ public final class BacklogLimiter {
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
     private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
-    private final Map<Integer, Uses> elsewhere = new ConcurrentHashMap<>();
+    private final Map<Integer, Map<Long, BacklogUse>> elsewhere = new ConcurrentHashMap<>();
+
+    // The shards that run other parts of the connectors here, as of that version of the catalog.
+    private Set<Integer> companions = Set.of();
+    private long companionsVersion;
 
     BacklogLimiter(Copy copy, EngineHost host, Copy.Context context) {
         this.copy = copy;
@@ -98,7 +106,7 @@ public final class BacklogLimiter {
 
     private static Uses usesAt(EngineHost host) {
         return Waiting.result(
-                host.ask((engine, done) -> done.complete(new Uses(engine.admin().backlogUses()))));
+                host.ask((engine, done) -> done.complete(new Uses(engine.admin().limitedBacklogUses()))));
     }
 
     void run() {
@@ -125,12 +133,15 @@ public final class BacklogLimiter {
             sinceAskedAll.reset().start();
         }
         Map<Long, List<BacklogUse>> heard = new HashMap<>();
-        Set<Integer> neighbours = new HashSet<>();
-        for (BacklogUse use : usesAt(host).all()) {
+        Set<Integer> neighbours = new HashSet<>(asksAll ? companions() : Set.of());
+        Map<Long, BacklogUse> limited = new TreeMap<>();
+        elsewhere.values().forEach(uses -> uses.forEach((deployment, use) -> limited.put(deployment, unheard(use))));
+        usesAt(host).all().forEach(use -> limited.put(use.deployment(), use));
+        for (BacklogUse use : limited.values()) {
             Set<Integer> others = otherShards(use);
             List<BacklogUse> uses =
                     others.stream().map(shard -> useAt(shard, use)).toList();
-            if (asksAll || use.matters() || uses.stream().anyMatch(BacklogUse::matters)) {
+            if (use.matters() || uses.stream().anyMatch(BacklogUse::matters)) {
                 neighbours.addAll(others);
             }
             if (!others.isEmpty() && elsewhere.keySet().containsAll(others)) {
@@ -166,7 +177,7 @@ public final class BacklogLimiter {
     private Set<Integer> otherShards(BacklogUse use) {
         return Stream.ofNullable(context.view().get().deployments().get(use.connector()))
                 .flatMap(deployment -> deployment.layouts().stream())
-                .filter(layout -> layout.id() == use.deployment())
+                .filter(layout -> layout.id() == use.deployment() && layout.part(copy.shard()) != null)
                 .flatMap(layout -> layout.shards().stream())
                 .filter(shard -> shard != copy.shard())
                 .collect(Collectors.toSet());
@@ -174,11 +185,28 @@ public final class BacklogLimiter {
 
     /** What that shard last said of its part of the same deployment. */
     private BacklogUse useAt(int shard, BacklogUse own) {
-        return elsewhere.getOrDefault(shard, new Uses(List.of())).all().stream()
-                .filter(use -> use.deployment() == own.deployment())
-                .findAny()
-                .orElseGet(
-                        () -> new BacklogUse(own.connector(), own.deployment(), 0, own.maxBytes(), false, List.of()));
+        return elsewhere.getOrDefault(shard, Map.of()).getOrDefault(own.deployment(), unheard(own));
+    }
+
+    /** For another part of that deployment, which has had nothing to say. */
+    private static BacklogUse unheard(BacklogUse use) {
+        return new BacklogUse(use.connector(), use.deployment(), 0, use.maxBytes(), false, List.of());
+    }
+
+    private Set<Integer> companions() {
+        Catalog catalog = context.view().get();
+        if (catalog.version() != companionsVersion) {
+            companionsVersion = catalog.version();
+            Deployments all = catalog.deployments();
+            Stream<Deployment> spread =
+                    all.neighbours(copy.shard()).isEmpty() ? all.unfinished() : all.on(copy.shard());
+            companions = spread.flatMap(row -> row.layouts().stream())
+                    .filter(layout -> !layout.hasRetired() && layout.part(copy.shard()) != null)
+                    .flatMap(layout -> layout.shards().stream())
+                    .filter(shard -> shard != copy.shard())
+                    .collect(Collectors.toSet());
+        }
+        return companions;
     }
 
     private void askUses(int shard) {
@@ -186,7 +214,9 @@ public final class BacklogLimiter {
         CompletableFuture<Uses> reply = leader == null
                 ? CompletableFuture.failedFuture(Waiting.unavailable("it has no leader"))
                 : context.calls().start(leader, USES, shard, PATIENCE);
-        var _ = reply.exceptionally(_ -> elsewhere.getOrDefault(shard, new Uses(List.of())))
+        var _ = reply.thenApply(
+                        uses -> uses.all().stream().collect(Collectors.toMap(BacklogUse::deployment, use -> use)))
+                .exceptionally(_ -> elsewhere.getOrDefault(shard, Map.of()))
                 .thenAccept(uses -> elsewhere.put(shard, uses));
     }
 }
