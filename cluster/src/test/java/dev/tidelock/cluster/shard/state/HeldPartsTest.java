@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class HeldPartsTest {
     private static final int NAMES = 12;
+    private static final List<StoredPart.State> STATES = List.of(StoredPart.State.values());
 
     private final Random random = new Random(1);
 
@@ -63,8 +64,7 @@ class HeldPartsTest {
     private List<StoredPart> anyParts(int number) {
         return random.ints(random.nextInt(3), 0, 2)
                 .distinct()
-                .mapToObj(id -> new StoredPart(
-                        "c" + number, 2L * number + id, 1, 0, StoredPart.State.values()[random.nextInt(3)]))
+                .mapToObj(id -> new StoredPart("c" + number, 2L * number + id, 1, 0, STATES.get(random.nextInt(3))))
                 .toList();
     }
 }
