@@ -2,6 +2,9 @@ package dev.tidelock.cluster.catalog;
 
 import dev.tidelock.cluster.Server;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +34,21 @@ public record Shard(
 
     public static final int COPIES = 3;
 
+    private static final Pattern GROUP_ID = Pattern.compile("shard-(0|[1-9][0-9]{0,8})");
+
     public static Shard of(int id, String site, boolean siteDurable, @Nullable String home, List<String> copies) {
         return new Shard(id, site, siteDurable, home, copies, List.of(), List.of(), null);
+    }
+
+    /** That of the shard's Raft group, and of its folder. */
+    public static String groupId(int id) {
+        return "shard-" + id;
+    }
+
+    /** Empty for any other name, such as that of a backup. */
+    public static OptionalInt ofGroup(String groupId) {
+        Matcher name = GROUP_ID.matcher(groupId);
+        return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
     }
 
     /** How messages name a shard. */

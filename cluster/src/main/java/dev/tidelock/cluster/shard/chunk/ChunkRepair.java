@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Chunks;
 import dev.tidelock.replication.GroupStatus;
@@ -49,7 +48,7 @@ public final class ChunkRepair {
         public static final Findings NONE = new Findings(-1, 0, 0, Set.of(), false);
     }
 
-    private final Copy copy;
+    private final ChunkHolder copy;
     private final CopyChunks chunks;
     private final ChunkTransfers transfers;
     private final Executor fetchers = DiskThreads.named("chunk-fetch");
@@ -66,7 +65,7 @@ public final class ChunkRepair {
     private final Set<HashCode> lost = new HashSet<>();
     private long replayedIndex = Long.MAX_VALUE;
 
-    public ChunkRepair(Copy copy, CopyChunks chunks, ChunkTransfers transfers) {
+    public ChunkRepair(ChunkHolder copy, CopyChunks chunks, ChunkTransfers transfers) {
         this.copy = copy;
         this.chunks = chunks;
         this.transfers = transfers;
@@ -198,7 +197,7 @@ public final class ChunkRepair {
                 Set.copyOf(lost),
                 hadCaughtUp || missing.size() == lost.size());
         chunks.noteReplayed();
-        othersBehind = listed.isEmpty() || copy.host() == null
+        othersBehind = listed.isEmpty() || !copy.leads()
                 ? List.of()
                 : transfers.behind(copy.shard(), copy.group().status().members());
         for (List<HashCode> batch : Lists.partition(missing, BATCH)) {

@@ -1,8 +1,6 @@
 package dev.tidelock.cluster.shard.chunk;
 
 import com.google.common.hash.HashCode;
-import dev.tidelock.cluster.shard.copy.Copies;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.net.environment.Time;
@@ -30,13 +28,13 @@ public final class ChunkScrubber implements AutoCloseable {
     /** Shared by the copies. A pass over 10 GB takes 20 minutes. */
     private static final long BYTES_PER_ROUND = 40 << 20;
 
-    private final Copies copies;
+    private final ChunkHolders copies;
     private final CountDownLatch closed = new CountDownLatch(1);
 
     /** What is left of each copy's pass. */
-    private final Map<Copy, Queue<HashCode>> unread = new HashMap<>();
+    private final Map<ChunkHolder, Queue<HashCode>> unread = new HashMap<>();
 
-    public ChunkScrubber(Copies copies) {
+    public ChunkScrubber(ChunkHolders copies) {
         this.copies = copies;
     }
 
@@ -49,11 +47,11 @@ public final class ChunkScrubber implements AutoCloseable {
     }
 
     private void round() {
-        List<Copy> holders = copies.all().stream()
+        List<? extends ChunkHolder> holders = copies.all().stream()
                 .filter(copy -> copy.repair().findings().listed() > 0)
                 .toList();
         unread.keySet().retainAll(holders);
-        for (Copy copy : holders) {
+        for (ChunkHolder copy : holders) {
             try {
                 copy.chunks().files().checkNames();
                 read(copy, BYTES_PER_ROUND / holders.size());
@@ -63,7 +61,7 @@ public final class ChunkScrubber implements AutoCloseable {
         }
     }
 
-    private void read(Copy copy, long mostBytes) {
+    private void read(ChunkHolder copy, long mostBytes) {
         Queue<HashCode> pass = unread.computeIfAbsent(copy, _ -> new ArrayDeque<>());
         if (pass.isEmpty()) {
             // In any fixed order, a server that is often restarted would never reach the end.

@@ -4,8 +4,6 @@ import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.copy.Copies;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.replication.Chunks;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -57,10 +55,10 @@ final class ChunkService {
         }
     }
 
-    private final Copies copies;
+    private final ChunkHolders copies;
     private final Executor workers = DiskThreads.named("chunk-serve");
 
-    ChunkService(Copies copies) {
+    ChunkService(ChunkHolders copies) {
         this.copies = copies;
     }
 
@@ -68,7 +66,7 @@ final class ChunkService {
     Listing missing(Listing asked) {
         List<HashCode> missing = asked.hashes();
         if (asked.shard() == ANY_SHARD) {
-            for (Copy copy : copies.all()) {
+            for (ChunkHolder copy : copies.all()) {
                 missing = copy.chunks().missing(missing);
             }
             return Listing.of(ANY_SHARD, missing);
@@ -94,7 +92,7 @@ final class ChunkService {
     CompletableFuture<ByteString> read(ByteString request) {
         Place place = Place.read(request);
         return onWorker(() -> {
-            for (Copy copy : copies.all()) {
+            for (ChunkHolder copy : copies.all()) {
                 if (copy.chunks().has(place.hash())) {
                     return copy.chunks()
                             .files()

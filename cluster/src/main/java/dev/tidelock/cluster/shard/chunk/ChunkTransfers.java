@@ -17,8 +17,6 @@ import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.chunk.ChunkService.Listing;
-import dev.tidelock.cluster.shard.copy.Copies;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Throttle;
 import dev.tidelock.replication.Chunks;
@@ -62,13 +60,13 @@ public final class ChunkTransfers implements AutoCloseable {
     private final String self;
     private final Calls calls;
     private final CatalogView view;
-    private final Copies copies;
+    private final ChunkHolders copies;
     private final Service reads;
     private final Service stores;
     private final Throttle pace = new Throttle(BYTES_PER_SECOND);
     private final Map<String, Semaphore> windows = new ConcurrentHashMap<>();
 
-    public ChunkTransfers(Transport transport, CatalogView view, Copies copies) {
+    public ChunkTransfers(Transport transport, CatalogView view, ChunkHolders copies) {
         self = transport.serverId();
         this.view = view;
         this.copies = copies;
@@ -131,8 +129,7 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** Those of these that a majority of the shard's copies has yet to save. Only its leader knows who they are, and may ask. */
     public List<HashCode> lacking(int shard, Collection<HashCode> listed) {
-        var _ = copies.requireHost(shard);
-        Copy copy = copies.require(shard);
+        ChunkHolder copy = copies.requireLeader(shard);
         if (listed.isEmpty()) {
             return List.of();
         }
@@ -179,7 +176,7 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** Gives a copy the file of another on this server, if there is one. It waits for the disk. */
     boolean link(HashCode hash, Chunks target) throws IOException {
-        for (Copy copy : copies.all()) {
+        for (ChunkHolder copy : copies.all()) {
             if (copy.chunks().has(hash) && target.link(hash, copy.chunks().files())) {
                 return true;
             }
@@ -189,7 +186,7 @@ public final class ChunkTransfers implements AutoCloseable {
 
     /** Whether this server's disk can take another chunk from elsewhere. */
     public boolean hasRoom() {
-        return copies.space().hasRoomToFetch();
+        return copies.hasRoomToFetch();
     }
 
     /** Asks the shard's servers, and then the others, until each chunk has a source. */

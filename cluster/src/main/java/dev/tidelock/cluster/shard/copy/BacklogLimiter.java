@@ -62,7 +62,7 @@ public final class BacklogLimiter {
 
     private final Copy copy;
     private final EngineHost host;
-    private final Copy.Context context;
+    private final CopyContext context;
     private final Stopwatch sinceAskedAll = Stopwatch.createStarted(Time.TICKER);
 
     // The latest answers, by server and by shard. No round waits for one, so a silent server delays nothing.
@@ -73,7 +73,7 @@ public final class BacklogLimiter {
     private Set<Integer> companions = Set.of();
     private long companionsVersion;
 
-    BacklogLimiter(Copy copy, EngineHost host, Copy.Context context) {
+    BacklogLimiter(Copy copy, EngineHost host, CopyContext context) {
         this.copy = copy;
         this.host = host;
         this.context = context;

@@ -10,13 +10,12 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.chunk.ChunkHolders;
 import dev.tidelock.cluster.shard.chunk.ChunkTransfers;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.host.Tally;
-import dev.tidelock.cluster.shard.loss.LossNotices;
 import dev.tidelock.cluster.shard.loss.Losses;
 import dev.tidelock.cluster.shard.loss.Recoveries;
-import dev.tidelock.cluster.shard.loss.RevisionReports;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.engine.Door;
 import dev.tidelock.net.Bugs;
@@ -42,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The copies that this server runs. One thread, the steward's, starts and stops them; any thread may look. */
-public final class Copies {
+public final class Copies implements ChunkHolders {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
 
@@ -50,7 +49,7 @@ public final class Copies {
 
     private final String self;
     private final Replication replication;
-    private final Copy.Context context;
+    private final CopyContext context;
     private final Map<Integer, Copy> running = new ConcurrentHashMap<>();
     private final Map<Integer, Failure> failed = new ConcurrentSkipListMap<>();
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
@@ -90,7 +89,7 @@ public final class Copies {
         space = new DiskSpace(folder, this);
 
         transfers = new ChunkTransfers(transport, view, this);
-        this.context = new Copy.Context(
+        this.context = new CopyContext(
                 transport.loop(),
                 folder.directory(),
                 view,
@@ -104,7 +103,7 @@ public final class Copies {
                 new RevisionReports(transport, leaders, calls, this::host),
                 cleared,
                 door);
-        replication.storedGroups().forEach(group -> Copy.shardOf(group).ifPresent(stored::add));
+        replication.storedGroups().forEach(group -> Shard.ofGroup(group).ifPresent(stored::add));
     }
 
     public void setClusterId(String clusterId) {
@@ -116,12 +115,24 @@ public final class Copies {
         return copy != null && copy.started() ? copy : null;
     }
 
+    @Override
     public Copy require(int shard) {
         Copy copy = get(shard);
         if (copy == null) {
             throw Waiting.unavailable("server " + self + " runs no copy of " + Shard.label(shard));
         }
         return copy;
+    }
+
+    @Override
+    public Copy requireLeader(int shard) {
+        var _ = requireHost(shard);
+        return require(shard);
+    }
+
+    @Override
+    public boolean hasRoomToFetch() {
+        return space.hasRoomToFetch();
     }
 
     public DiskSpace space() {
@@ -151,6 +162,7 @@ public final class Copies {
         return host;
     }
 
+    @Override
     public List<Copy> all() {
         return running.values().stream().filter(Copy::started).toList();
     }
@@ -267,8 +279,8 @@ public final class Copies {
 
     /** A copy that joins starts empty, since the one that was set aside may be of another history. */
     private void makeWay(int shard, Catalog catalog) {
-        Path group = folder.groups().resolve(Copy.groupId(shard));
-        Path kept = group.resolveSibling(Copy.groupId(shard) + ".before-" + catalog.version());
+        Path group = folder.groups().resolve(Shard.groupId(shard));
+        Path kept = group.resolveSibling(Shard.groupId(shard) + ".before-" + catalog.version());
         try {
             folder.disk().move(group, kept);
         } catch (IOException e) {
@@ -317,7 +329,7 @@ public final class Copies {
             if (assigned > 0 && history.contains(assigned) && assigned >= history.recoveredAt(shard)) {
                 LOG.info("Deleting the copy of {}, which has moved to {}", Shard.label(shard), catalog.copies(shard));
                 try {
-                    replication.destroyGroup(Copy.groupId(shard));
+                    replication.destroyGroup(Shard.groupId(shard));
                     stored.remove(shard);
                 } catch (UncheckedIOException e) {
                     LOG.warn("Cannot delete the copy of {} yet: {}", Shard.label(shard), e.getMessage());

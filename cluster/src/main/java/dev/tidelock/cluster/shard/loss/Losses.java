@@ -6,7 +6,6 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.Shard;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.StoredPart;
 import java.util.Collection;
@@ -144,6 +143,6 @@ public final class Losses {
     }
 
     public static String fileOf(int shard, HashCode chunk) {
-        return "groups/%s/data/chunks/%s".formatted(Copy.groupId(shard), chunk);
+        return "groups/%s/data/chunks/%s".formatted(Shard.groupId(shard), chunk);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard.loss;
+package dev.tidelock.cluster.shard.copy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
@@ -6,7 +6,6 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Channels;
 import dev.tidelock.cluster.rpc.Waiting;
-import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.host.EngineHost;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.state.ShardMachine;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Lets a copy show its neighbours that they were rolled back while its own shard has no leader or is stopped. The steward has
  * it send its {@link KnownRevisions} every second, so any report may be lost.
  */
-public final class RevisionReports {
+final class RevisionReports {
     private static final long READ_PATIENCE_SECONDS = 10;
 
     /** A report's first byte, if its shard waits for an operator. */
@@ -50,7 +49,7 @@ public final class RevisionReports {
     /** The latest term in which the receiving shard's engine has heard each. */
     private final Map<Sender, Long> heardInTerm = new ConcurrentHashMap<>();
 
-    public RevisionReports(Transport transport, Leaders leaders, Calls calls, IntFunction<@Nullable EngineHost> hosts) {
+    RevisionReports(Transport transport, Leaders leaders, Calls calls, IntFunction<@Nullable EngineHost> hosts) {
         this.transport = transport;
         this.leaders = leaders;
         this.calls = calls;
@@ -58,7 +57,7 @@ public final class RevisionReports {
         transport.onMessage(Channels.REVISIONS, (server, message) -> receive(server, ByteBuffer.wrap(message)));
     }
 
-    public void review(Catalog catalog, Copy copy, boolean stopped) {
+    void review(Catalog catalog, Copy copy, boolean stopped) {
         int shard = copy.shard();
         if (!copy.started() || !isSilent(copy, stopped)) {
             scans.remove(shard);
@@ -78,11 +77,11 @@ public final class RevisionReports {
     }
 
     /** Whether the neighbour has said what it knows, and that it will run no engine that could say more. */
-    public boolean hasHeardStop(EngineHost leader, int neighbour) {
+    boolean hasHeardStop(EngineHost leader, int neighbour) {
         return hasHeard(leader, neighbour, ANY_STOPPED);
     }
 
-    public boolean hasHeard(EngineHost leader, int neighbour, String server) {
+    boolean hasHeard(EngineHost leader, int neighbour, String server) {
         return heardInTerm.getOrDefault(new Sender(leader.shard(), neighbour, server), 0L) == leader.term();
     }
 

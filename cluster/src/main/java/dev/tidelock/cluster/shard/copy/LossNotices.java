@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard.loss;
+package dev.tidelock.cluster.shard.copy;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.catalog.Catalog;
@@ -16,22 +16,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The steward repeats each notice every second, so any may be lost. A false one costs a round trip.
  */
-public final class LossNotices {
+final class LossNotices {
     /** In place of a connector's name. */
-    public static final String WHOLE_SHARD = "";
+    static final String WHOLE_SHARD = "";
 
     private final Transport transport;
     private final Leaders leaders;
     private final IntFunction<@Nullable EngineHost> hosts;
 
-    public LossNotices(Transport transport, Leaders leaders, IntFunction<@Nullable EngineHost> hosts) {
+    LossNotices(Transport transport, Leaders leaders, IntFunction<@Nullable EngineHost> hosts) {
         this.transport = transport;
         this.leaders = leaders;
         this.hosts = hosts;
         transport.onMessage(Channels.LOSSES, (_, message) -> receive(ByteBuffer.wrap(message)));
     }
 
-    public void send(Catalog catalog, int shard, String connector) {
+    void send(Catalog catalog, int shard, String connector) {
         tellNeighbours(transport, leaders, Channels.LOSSES, catalog, shard, ByteString.copyFromUtf8(connector));
     }
 
