@@ -31,7 +31,7 @@ import dev.tidelock.cluster.shard.order.MoveOrders;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.cluster.shard.query.Gauges;
 import dev.tidelock.cluster.shard.query.Queries;
-import dev.tidelock.cluster.shard.query.Taps;
+import dev.tidelock.cluster.shard.query.Traces;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.steward.Reconciler;
@@ -160,7 +160,7 @@ final class RunningMember implements Member {
         meter = new Meter(copies, view, tally, clientLocator, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
         new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get()).serve(calls);
-        new Taps(self.id(), copies, calls).serve();
+        new Traces(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
         new Loads(self.id(), copies, view, follower::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);

@@ -7,7 +7,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.query.Queries;
-import dev.tidelock.cluster.shard.query.Taps;
+import dev.tidelock.cluster.shard.query.Traces;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.net.environment.Chance;
 import java.time.Duration;
@@ -82,16 +82,16 @@ final class Tracer {
         Set<Queries.PartOf> parts = new LinkedHashSet<>();
         cursors.values().stream().filter(cursor -> !cursor.isAmong(present)).forEach(cursor -> parts.add(cursor.place));
         parts.addAll(present);
-        Map<Queries.PartOf, Taps.Steps> answers = calls.answers(
-                parts, part -> leaders.call(part.shard(), Taps.POLL, new Taps.Poll(reader, part), POLL_PATIENCE));
+        Map<Queries.PartOf, Traces.Steps> answers = calls.answers(
+                parts, part -> leaders.call(part.shard(), Traces.POLL, new Traces.Poll(reader, part), POLL_PATIENCE));
         for (Queries.PartOf part : parts) {
             if (deployment != null
                     && present.contains(part)
                     && cursors.values().stream().allMatch(cursor -> cursor.isAmong(present))) {
                 accountForEarlier(deployment);
             }
-            Taps.Steps steps = answers.get(part);
-            Taps.Run run = steps == null ? null : steps.run();
+            Traces.Steps steps = answers.get(part);
+            Traces.Run run = steps == null ? null : steps.run();
             if (steps != null && run != null) {
                 follow(part, run, steps);
                 // A part that an undeploy has cleared answers too, but without its count.
@@ -120,7 +120,7 @@ final class Tracer {
                         .collect(Collectors.toSet());
     }
 
-    private void follow(Queries.PartOf place, Taps.Run run, Taps.Steps steps) {
+    private void follow(Queries.PartOf place, Traces.Run run, Traces.Steps steps) {
         Cursor cursor = cursors.computeIfAbsent(
                 new Name(place.deployment(), run.origin()),
                 _ -> new Cursor(place, run, runningAtStart.contains(place.deployment()) ? steps.count() : 0));
@@ -148,7 +148,7 @@ final class Tracer {
 
     private void relayRest(Cursor cursor) {
         try {
-            Taps.Steps rest = calls.call(cursor.run.server(), Taps.REST, cursor.run, POLL_PATIENCE);
+            Traces.Steps rest = calls.call(cursor.run.server(), Traces.REST, cursor.run, POLL_PATIENCE);
             cursor.count = Math.max(cursor.count, rest.count());
             relay(cursor, rest);
         } catch (ClusterException e) {
@@ -156,8 +156,8 @@ final class Tracer {
         }
     }
 
-    private void relay(Cursor cursor, Taps.Steps steps) {
-        for (Taps.Numbered numbered : steps.all()) {
+    private void relay(Cursor cursor, Traces.Steps steps) {
+        for (Traces.Numbered numbered : steps.all()) {
             skipped += Math.max(0, numbered.number() - cursor.shown - 1);
             // The numbers go back only if a shard is restored.
             cursor.shown = numbered.number();
@@ -173,11 +173,11 @@ final class Tracer {
     /** How far a part has been followed, and where it last answered. */
     private static final class Cursor {
         Queries.PartOf place;
-        Taps.Run run;
+        Traces.Run run;
         long shown;
         long count;
 
-        Cursor(Queries.PartOf place, Taps.Run run, long shown) {
+        Cursor(Queries.PartOf place, Traces.Run run, long shown) {
             this.place = place;
             this.run = run;
             this.shown = shown;

@@ -12,7 +12,7 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.order.Exports;
 import dev.tidelock.cluster.shard.order.Orders;
 import dev.tidelock.cluster.shard.query.Queries;
-import dev.tidelock.cluster.shard.query.Taps;
+import dev.tidelock.cluster.shard.query.Traces;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.engine.Portion;
 import dev.tidelock.engine.Stock;
@@ -79,7 +79,7 @@ record PartOrders(String name, LongSupplier stamp, Calls calls, LeaderCalls lead
     }
 
     long countSteps(Layout layout) {
-        return ask(layout, Taps.COUNT).stream().mapToLong(Long::longValue).sum();
+        return ask(layout, Traces.COUNT).stream().mapToLong(Long::longValue).sum();
     }
 
     /** Stops the steps, and waits a while for what is on its way between the parts. */

@@ -15,8 +15,6 @@ import dev.tidelock.cluster.shard.loss.Renumbering;
 import dev.tidelock.cluster.shard.state.Feeds;
 import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.engine.StoredPart;
-import dev.tidelock.net.Bugs;
-import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
 import dev.tidelock.replication.Replication;
 import dev.tidelock.replication.StateMachine;
@@ -50,7 +48,6 @@ public final class Copy implements LocalCopy, ChunkHolder {
     private final StateMachine machine;
     // A lone copy may be elected before startGroup returns.
     private final CompletableFuture<Group> group = new CompletableFuture<>();
-    private final Standby standby = new Standby();
 
     private final Feeds feeds = new Feeds(this::position);
     private final Lead lead;
@@ -213,17 +210,6 @@ public final class Copy implements LocalCopy, ChunkHolder {
     void fitHeap(long bytes) {
         if (heap.fit(bytes)) {
             shareHeap();
-        }
-    }
-
-    /** From the steward's thread, now and then. */
-    public void prepareForFailover() {
-        if (machine instanceof ShardMachine data
-                && standby.isRehearsalDue(data.installs(), lead.hasBegun())
-                && heap.hasRoomToRehearse()) {
-            Thread thread = Threads.platform("warm-up-" + shard).newThread(data::warmUp);
-            thread.setUncaughtExceptionHandler((_, e) -> Bugs.report("Could not warm up shard " + shard, e));
-            thread.start();
         }
     }
 

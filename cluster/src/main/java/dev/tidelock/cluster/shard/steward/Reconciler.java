@@ -50,6 +50,7 @@ public final class Reconciler implements AutoCloseable {
     private final Leaders leaders;
     private final Gauges gauges;
     private final Demotions demotions;
+    private final WarmUps warmUps;
     private final Handovers handovers;
     private final Semaphore wake = new Semaphore(0);
     private final Thread thread = Threads.platform("steward").newThread(this::run);
@@ -90,6 +91,7 @@ public final class Reconciler implements AutoCloseable {
         this.copies = copies;
         this.leaders = leaders;
         this.gauges = gauges;
+        this.warmUps = warmUps;
         handovers =
                 new Handovers(self, copies, warmUps, slowWatch, config.timing().returnAfter());
         demotions = new Demotions(self, view, copies, warmUps, slowWatch, handovers, () -> health().ready());
@@ -204,7 +206,7 @@ public final class Reconciler implements AutoCloseable {
             reports.forEach(report -> report.lagging().forEach(server -> leaders.announce(report.shard(), server)));
             reports.forEach(report -> copies.announceLosses(catalog, report));
             gauges.sample(catalog, reports);
-            copies.all().forEach(Copy::prepareForFailover);
+            warmUps.prepareForFailovers();
             copies.reviewService();
         }
         handovers.review(catalog);

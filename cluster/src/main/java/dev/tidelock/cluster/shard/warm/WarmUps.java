@@ -9,9 +9,15 @@ import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.host.Tally;
+import dev.tidelock.cluster.shard.state.ShardMachine;
+import dev.tidelock.net.Bugs;
 import dev.tidelock.net.environment.Environment;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -53,6 +59,9 @@ public final class WarmUps {
     private final Copies copies;
     private final Calls calls;
     private final Tally tally;
+    /** It belongs to the steward's thread. */
+    private final Map<Copy, Standby> standbys = new HashMap<>();
+
     private volatile Consumer<BooleanSupplier> drill = _ -> {};
     private volatile boolean loadComes;
 
@@ -69,6 +78,21 @@ public final class WarmUps {
     /** See {@link dev.tidelock.cluster.Member#onWarmUp}. */
     public void setDrill(Consumer<BooleanSupplier> action) {
         drill = action;
+    }
+
+    /** From the steward's thread, now and then. See {@link Standby}. */
+    public void prepareForFailovers() {
+        List<Copy> all = copies.all();
+        standbys.keySet().retainAll(all);
+        for (Copy copy : all) {
+            if (copy.machine() instanceof ShardMachine data
+                    && standbys.computeIfAbsent(copy, _ -> new Standby())
+                            .isRehearsalDue(data.installs(), copy.leads())) {
+                Thread thread = Threads.platform("warm-up-" + copy.shard()).newThread(copy::warmUp);
+                thread.setUncaughtExceptionHandler((_, e) -> Bugs.report("Could not warm up shard " + copy.shard(), e));
+                thread.start();
+            }
+        }
     }
 
     public void serve() {

@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the steps of parts that are being traced. A tap opens with its first poll, and closes when polls stop. */
-public final class Taps {
+public final class Traces {
     private static final int STEPS_PER_POLL = 1024;
     private static final int VALUE_BYTES = 256;
     private static final int REMEMBERED_RUNS = 10_000;
@@ -78,7 +78,7 @@ public final class Taps {
             .expireAfterAccess(Duration.ofHours(1))
             .build();
 
-    public Taps(String self, Copies copies, Calls calls) {
+    public Traces(String self, Copies copies, Calls calls) {
         this.self = self;
         this.copies = copies;
         this.calls = calls;

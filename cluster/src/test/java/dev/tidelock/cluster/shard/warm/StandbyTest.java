@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard.copy;
+package dev.tidelock.cluster.shard.warm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

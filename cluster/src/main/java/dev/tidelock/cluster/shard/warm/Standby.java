@@ -1,4 +1,4 @@
-package dev.tidelock.cluster.shard.copy;
+package dev.tidelock.cluster.shard.warm;
 
 /**
  * Says when a follower should rehearse its takeover. Following runs none of a connector, so the first turn after a

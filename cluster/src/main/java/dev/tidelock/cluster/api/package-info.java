@@ -1,0 +1,2 @@
+/** The operators' requests and replies. */
+package dev.tidelock.cluster.api;

@@ -1,0 +1,2 @@
+/** Guards and raises the level of formats. */
+package dev.tidelock.cluster.control.level;

@@ -1,0 +1,2 @@
+/** Measures the load of servers, parts and clients. */
+package dev.tidelock.cluster.load;

@@ -1,0 +1,2 @@
+/** Finds servers that answer, but too slowly to lead. */
+package dev.tidelock.cluster.slow;
