@@ -29,6 +29,9 @@ export function health(status) {
   if (failed) {
     return { level: "warn", text: `Server ${failed.id} has met a bug` };
   }
+  if (status.problems?.length) {
+    return { level: "warn", text: `${counted(status.problems.length, "problem")} for an operator` };
+  }
   const troubled = status.connectors.filter((connector) => connector.problems.length > 0).length;
   if (troubled > 0) {
     return { level: "warn", text: `${counted(troubled, "connector")} with a problem` };
@@ -95,7 +98,11 @@ function totals(status, old) {
 
 /** @param {Status} status */
 function problems(status) {
-  const texts = [...status.connectors.flatMap((connector) => connector.problems), ...(status.rest?.problems ?? [])];
+  const texts = [
+    ...(status.problems ?? []),
+    ...status.connectors.flatMap((connector) => connector.problems),
+    ...(status.rest?.problems ?? []),
+  ];
   return firstRows("problems", texts, LISTED_CONNECTORS, (text) => make("p", "problem warn", text));
 }
 

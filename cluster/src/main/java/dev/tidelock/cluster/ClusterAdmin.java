@@ -8,6 +8,8 @@ import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
+import dev.tidelock.cluster.api.Revoke;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -86,6 +88,11 @@ public interface ClusterAdmin {
 
     /** Restarts shards that are stopped, or have lost most copies for good, from what is left, which may lose items. */
     Membership.Recovered recover(Membership.Recover request);
+
+    SetAside.Dismissed dismiss(SetAside.Dismiss request);
+
+    /** Returns when the servers in reach refuse the token, and have ended what waited in its name. */
+    Revoke.Reply revoke(Revoke request);
 
     /** Makes a new cluster of servers whose folders were all put back or copied. */
     Membership.Adopted adopt(Membership.Adopt request);

@@ -9,6 +9,7 @@ import dev.tidelock.replication.storage.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,7 +50,13 @@ public interface Member extends Venue, AutoCloseable {
     void reportFaults(Supplier<Optional<String>> source);
 
     /** Tells the engines here whom this server lets in. */
-    void heed(Door door);
+    void heed(Doorkeeper door);
+
+    /** The one that is {@linkplain #heed heeded}. */
+    Door door();
+
+    /** The ids of those that the catalog revokes. It is the same object until there is news. Never blocks. */
+    Set<String> revokedTokens();
 
     /** Has {@code status} show this server's certificate. */
     void reportCertificate(Supplier<Status.Certificate> source);

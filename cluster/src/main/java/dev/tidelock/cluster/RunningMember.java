@@ -2,6 +2,7 @@ package dev.tidelock.cluster;
 
 import com.google.common.io.Closer;
 import dev.tidelock.cluster.admin.AdminDispatcher;
+import dev.tidelock.cluster.admin.Revocations;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
@@ -20,6 +21,8 @@ import dev.tidelock.cluster.load.Meter;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Channels;
+import dev.tidelock.cluster.shard.aside.SetAsideFolders;
+import dev.tidelock.cluster.shard.aside.SetAsideWatch;
 import dev.tidelock.cluster.shard.backup.Captures;
 import dev.tidelock.cluster.shard.backup.Loads;
 import dev.tidelock.cluster.shard.chunk.ChunkScrubber;
@@ -42,11 +45,13 @@ import dev.tidelock.engine.Door;
 import dev.tidelock.net.Levels;
 import dev.tidelock.net.Transport;
 import dev.tidelock.net.TransportOptions;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Replication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,7 +77,9 @@ final class RunningMember implements Member {
     private final Directory directory;
     private final AdminDispatcher admin;
     private final Meter meter;
-    private volatile Door door = Door.OPEN;
+    private final Revocations revocations;
+    private final CompletableFuture<String> removed;
+    private volatile Doorkeeper door = Doorkeeper.NONE;
     private volatile Supplier<Optional<String>> faults = Optional::empty;
     private volatile Supplier<Optional<Status.Certificate>> certificate = Optional::empty;
 
@@ -142,24 +149,39 @@ final class RunningMember implements Member {
         ClientLocator clientLocator = new ClientLocator();
         SlowWatch slowWatch = new SlowWatch(transport, folder.disk(), clientLocator.contact());
         pieces.register(hardware.onTick(slowWatch::tick)::run);
-        reconciler = new Reconciler(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch);
+        var setAside = new SetAsideWatch(new SetAsideFolders(self.id(), folder, stored), view, calls, leaderCalls);
+        reconciler =
+                new Reconciler(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch, setAside);
         follower = new Follower(config, transport, calls, view, leaders, copies);
         startCheck = new StartCheck(calls, view, follower, copies);
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
         directory = new CatalogDirectory(view, leaders, copies, follower);
+        revocations = new Revocations(self.id(), stored, view, follower, calls, leaderCalls, () -> door);
         admin = new AdminDispatcher(
-                self.id(), view, follower, quarantine, adoption, calls, leaders, leaderCalls, copies.transfers());
+                self.id(),
+                view,
+                follower,
+                quarantine,
+                adoption,
+                calls,
+                leaders,
+                leaderCalls,
+                copies.transfers(),
+                revocations,
+                transport);
 
         controller.serve(copies::lastOrders);
         warmUps.serve();
         admin.serve(copies);
+        revocations.serve(copies);
         Orders orders = new Orders(copies, leaderCalls);
         orders.serve(calls);
         new MoveOrders(copies, orders, warmUps, view, leaders).serve(calls);
         meter = new Meter(copies, view, tally, clientLocator, () -> slowWatch.isDemoted(view.get(), self.id()));
         meter.serve(calls);
-        new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get()).serve(calls);
+        new Queries(copies, this::fault, slowWatch, newestLevel, () -> certificate.get(), revocations::digest)
+                .serve(calls);
         new Traces(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
         new Loads(self.id(), copies, view, follower::refresh).serve(calls);
@@ -170,6 +192,16 @@ final class RunningMember implements Member {
         ChunkScrubber scrubber = new ChunkScrubber(copies);
         scrubber.start();
         pieces.register(scrubber::close);
+        removed = follower.turnedAway()
+                .thenApplyAsync(
+                        reason -> {
+                            if (follower.confirm().join()) {
+                                reconciler.retire(view.get());
+                            }
+                            return reason;
+                        },
+                        Threads.VIRTUAL);
+
         startCheck.start();
         reconciler.start();
         pieces.register(reconciler::close);
@@ -234,8 +266,18 @@ final class RunningMember implements Member {
     }
 
     @Override
-    public void heed(Door source) {
+    public void heed(Doorkeeper source) {
         door = source;
+    }
+
+    @Override
+    public Door door() {
+        return door;
+    }
+
+    @Override
+    public Set<String> revokedTokens() {
+        return revocations.inCatalog();
     }
 
     @Override
@@ -277,7 +319,7 @@ final class RunningMember implements Member {
 
     @Override
     public CompletableFuture<String> stopped() {
-        return follower.turnedAway().applyToEither(levelGuard.shutOut(), reason -> reason);
+        return removed.applyToEither(levelGuard.shutOut(), reason -> reason);
     }
 
     /** Stops without a word to the other servers, as a crash does. */

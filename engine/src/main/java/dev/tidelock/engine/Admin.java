@@ -53,6 +53,9 @@ public interface Admin {
      */
     Map<String, Set<String>> streams(long deployment);
 
+    /** Has the saved requests of tokens that are revoked by now withdrawn before the next step. */
+    void checkTokens();
+
     /**
      * Stops a running part from firing. Its ports go on saving requests and withdrawals, but settle nothing once the rounds in flight
      * have finished. So a request whose timeout passes is withdrawn, and is answered as unknown.

@@ -50,6 +50,11 @@ public interface Transport extends Messenger, AutoCloseable {
     /** Learns who is at HOST:PORT, in whichever cluster, and changes nothing. */
     CompletableFuture<Greeting> inquire(String address, Duration timeout);
 
+    /** Whether a socket opens to HOST:PORT, as it does to a process that stands still. False if that cannot be told, as through a proxy. */
+    default CompletableFuture<Boolean> isListening(String address, Duration timeout) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Hears, on the loop, of each server that tries to connect and is refused for being in another cluster. */
     void onStranger(Consumer<Greeting> listener);
 

@@ -118,6 +118,7 @@ public final class TidelockServer implements AutoCloseable {
             Member member = members.start(memberConfig(config, addresses, certificate), loop);
             parts.register(member::close);
             member.reportFaults(authenticator::fault);
+            parts.register(authenticator.follow(member::revokedTokens));
             member.heed(authenticator);
 
             var admin = new AdminApi(member.admin());

@@ -12,8 +12,9 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** A throwaway cluster with TLS and tokens, whose servers share one folder of credentials. */
+/** A throwaway cluster with TLS and tokens. */
 final class SecuredCluster {
     final Authority authority;
     final ServerCredentials credentials;
@@ -21,9 +22,18 @@ final class SecuredCluster {
     final HttpClient https;
 
     SecuredCluster(Path folder, int size) throws IOException {
+        this(folder, size, size);
+    }
+
+    /** Only the first {@code sharers} servers have {@link #credentials}, and so its file of revoked tokens. */
+    SecuredCluster(Path folder, int size, int sharers) throws IOException {
         authority = Authority.create(folder);
-        credentials = Authority.open(folder).issueServer("any", List.of());
-        cluster = ThrowawayCluster.start(size, server -> server.credentials(credentials.directory()));
+        credentials = authority.issueServer("any", List.of());
+        ServerCredentials other = authority.issueServer("other", List.of());
+        var started = new AtomicInteger();
+        cluster = ThrowawayCluster.start(
+                size,
+                server -> server.credentials((started.getAndIncrement() < sharers ? credentials : other).directory()));
         var tls = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(credentials.authorityCertificate().toFile())

@@ -3,6 +3,7 @@ package dev.tidelock.server;
 import com.google.common.reflect.Reflection;
 import dev.tidelock.cluster.ClusterAdmin;
 import dev.tidelock.cluster.Directory;
+import dev.tidelock.cluster.Doorkeeper;
 import dev.tidelock.cluster.Health;
 import dev.tidelock.cluster.Leadership;
 import dev.tidelock.cluster.LocalCopy;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ final class StubMember implements Member, Directory {
     final StubShard shard = new StubShard();
     final CompletableFuture<Boolean> doubted = new CompletableFuture<>();
     final CompletableFuture<ServerLoop> loop = new CompletableFuture<>();
+    volatile Door door = Door.OPEN;
     volatile String clusterId = "home";
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
@@ -146,7 +149,17 @@ final class StubMember implements Member, Directory {
     public void drillWhileIdle(BooleanSupplier mustStop) {}
 
     @Override
-    public void heed(Door door) {}
+    public void heed(Doorkeeper ignored) {}
+
+    @Override
+    public Door door() {
+        return door;
+    }
+
+    @Override
+    public Set<String> revokedTokens() {
+        return Set.of();
+    }
 
     @Override
     public void reportFaults(Supplier<Optional<String>> source) {}

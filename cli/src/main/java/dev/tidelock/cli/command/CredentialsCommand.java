@@ -20,9 +20,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "credentials",
-        subcommands = {CredentialsCommand.Init.class, CredentialsCommand.NewToken.class},
+        subcommands = {CredentialsCommand.Init.class, CredentialsCommand.NewToken.class, RevokeCommand.class},
         header = {
-            "Make a cluster's TLS certificates and its clients' tokens.",
+            "Make a cluster's TLS certificates and its clients' tokens, and revoke tokens.",
             "",
             "  tidelock credentials init a1=10.0.1.5 b1=10.0.2.5 c1=10.0.3.5",
             "  tidelock credentials token --client 'crane-*' --put 'manifest/in' > crane.token"
@@ -153,8 +153,8 @@ final class CredentialsCommand {
             }
             output.report(new Issued(token.text(), token.id(), token.expires().toString(), token.grants()), () -> {
                 Output.line(token.text());
-                Output.note("Valid until %s. To revoke it, add the line %s to each server's %s."
-                        .formatted(token.expires(), token.id(), ServerCredentials.REVOKED));
+                Output.note("Valid until %s. To revoke it: tidelock credentials revoke %s"
+                        .formatted(token.expires(), token.id()));
             });
             return 0;
         }

@@ -18,12 +18,11 @@ import picocli.CommandLine.Option;
             "  tidelock recover --all",
             "  tidelock recover --shard 3 --from s2"
         },
-        description = RecoverCommand.RISK)
+        description =
+                "The shard goes on from the copies that answer. It says whether most of them are intact, so that nothing is"
+                        + " lost. Otherwise steps that only the others saved are forgotten, and acknowledged items may be lost or delivered"
+                        + " again. If one of those can come back with its disk, start it instead.")
 final class RecoverCommand implements Callable<Integer> {
-    static final String RISK = "The shard goes on from the copies that answer. Steps that only the others saved are"
-            + " forgotten, so acknowledged items may be lost or delivered again. If one of those can come"
-            + " back with its disk, start it instead.";
-
     @Option(names = "--all", description = "Every shard that cannot go on by itself, the catalog included.")
     boolean all;
 
@@ -53,7 +52,6 @@ final class RecoverCommand implements Callable<Integer> {
         if (all != (shard == null) || all != (server == null)) {
             throw Failure.badInput("give either --all, or both --shard and --from");
         }
-        Output.note(RISK);
         String risk = consent.acceptRisk(
                 () -> cluster.call("recover", new Membership.Recover(shard, server, all, false, null)),
                 all ? "Restart these shards?" : "Restart shard %d on %s?".formatted(shard, server));

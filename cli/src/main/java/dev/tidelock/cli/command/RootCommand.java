@@ -64,6 +64,7 @@ public final class RootCommand {
             DrainCommand.class,
             RemoveCommand.class,
             RecoverCommand.class,
+            DismissCommand.class,
             AdoptCommand.class,
             CompletionCommand.class,
             ProxyCommand.class,

@@ -51,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--check",
             description =
-                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow, has met a bug or has unusable certificate files, and no connector has a problem.")
+                    "Exit with 1 unless every shard has a leader and all its copies, no server is slow, has met a bug or has unusable certificate files, all refuse the same tokens, no copy that was set aside is left to dismiss, and no connector has a problem.")
     boolean check;
 
     @Mixin
@@ -90,6 +90,8 @@ final class StatusCommand implements Callable<Integer> {
                 first.shards(),
                 connectors,
                 first.unconfirmed(),
+                first.setAside(),
+                first.problems(),
                 rest);
     }
 
@@ -99,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
 
     private static List<String> problems(Status.Reply status) {
         return Streams.concat(
+                        status.problems().stream(),
                         bugsMet(status).stream(),
                         slowServers(status).stream(),
                         failedRenewals(status).stream(),
@@ -139,6 +142,12 @@ final class StatusCommand implements Callable<Integer> {
         if (!healthy(status)) {
             return "Degraded: %s unavailable, %d under-replicated."
                     .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated());
+        }
+        if (!status.setAside().isEmpty()) {
+            return "Degraded: the shards run, but a copy that was set aside holds what its shard lacks.";
+        }
+        if (!status.problems().isEmpty()) {
+            return "Degraded: the shards are whole, but the servers have a problem.";
         }
         if (!bugsMet(status).isEmpty()) {
             return "Degraded: the shards are whole, but a server has met a bug.";

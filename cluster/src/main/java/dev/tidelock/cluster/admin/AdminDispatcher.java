@@ -15,6 +15,8 @@ import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Pages;
 import dev.tidelock.cluster.api.Purge;
+import dev.tidelock.cluster.api.Revoke;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -26,6 +28,7 @@ import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Footprint;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Controller;
@@ -46,6 +49,8 @@ import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.order.FirstItemOrders;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.route.Leaders;
+import dev.tidelock.net.Levels;
+import dev.tidelock.net.Transport;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
@@ -62,6 +67,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(55);
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONFIRM_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration DIAL_PATIENCE = Duration.ofMillis(500);
     private static final Duration TOP_PATIENCE = Duration.ofSeconds(4);
     private static final Duration DEMOTE_PATIENCE = Duration.ofSeconds(5);
     private static final Duration DEMOTE_POLL = Duration.ofMillis(100);
@@ -81,6 +87,8 @@ public final class AdminDispatcher implements ClusterAdmin {
     private final Leaders leaders;
     private final LeaderCalls leaderCalls;
     private final ChunkTransfers transfers;
+    private final Revocations revocations;
+    private final Transport transport;
     private final Inspector inspector;
     private final DeployCheck deployCheck;
 
@@ -96,7 +104,11 @@ public final class AdminDispatcher implements ClusterAdmin {
             Calls calls,
             Leaders leaders,
             LeaderCalls leaderCalls,
-            ChunkTransfers transfers) {
+            ChunkTransfers transfers,
+            Revocations revocations,
+            Transport transport) {
+        this.revocations = revocations;
+        this.transport = transport;
         this.self = self;
         this.view = view;
         this.follower = follower;
@@ -121,6 +133,8 @@ public final class AdminDispatcher implements ClusterAdmin {
         leaders = desk.leaders;
         leaderCalls = desk.leaderCalls;
         transfers = desk.transfers;
+        revocations = desk.revocations;
+        transport = desk.transport;
         inspector = desk.inspector;
         deployCheck = desk.deployCheck;
         call = only;
@@ -248,6 +262,27 @@ public final class AdminDispatcher implements ClusterAdmin {
     }
 
     @Override
+    public SetAside.Dismissed dismiss(SetAside.Dismiss request) {
+        if (fresh().level() < Levels.TYPED) {
+            throw new ClusterException(
+                    ClusterException.Kind.REFUSED,
+                    "copies that were set aside are reported only after `upgrade --finish`");
+        }
+        leaderCalls.call(Shard.CATALOG, Controller.DISMISS, request, DEPLOY_PATIENCE);
+        Catalog catalog = look().catalog();
+        return new SetAside.Dismissed(request.ids().stream()
+                .flatMap(id -> Stream.ofNullable(SetAsideCopy.in(catalog, id)))
+                .map(SetAsideCopy::forOperator)
+                .toList());
+    }
+
+    @Override
+    public Revoke.Reply revoke(Revoke request) {
+        fresh();
+        return revocations.revoke(request);
+    }
+
+    @Override
     public Membership.Adopted adopt(Membership.Adopt request) {
         if (quarantine.reason().isEmpty()) {
             fresh();
@@ -287,7 +322,17 @@ public final class AdminDispatcher implements ClusterAdmin {
         Census census = agent == null
                 ? Census.take(catalog, calls, servers, page.question())
                 : Census.takeThrough(agent, catalog, calls, servers, page.question());
-        return census.status(self, page, look.unconfirmed());
+        calls.answers(census.missed(), server -> Waiting.result(transport.isListening(server.peer(), DIAL_PATIENCE)))
+                .forEach((server, listens) -> {
+                    if (listens) {
+                        census.noteFrozen(server.id());
+                    }
+                });
+        return census.status(
+                self,
+                page,
+                look.unconfirmed(),
+                revocations.difference(census.revoked()).stream().toList());
     }
 
     @Override

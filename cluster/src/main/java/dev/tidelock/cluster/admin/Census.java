@@ -8,11 +8,13 @@ import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.api.BufferBacklog;
 import dev.tidelock.cluster.api.Port;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.catalog.Subject;
@@ -66,6 +68,7 @@ final class Census {
     private final Map<String, String> faults = new TreeMap<>();
     private final Map<String, Symptom> slowByPeers = new HashMap<>();
     private final Set<String> congested = new HashSet<>();
+    private final Set<String> frozen = new HashSet<>();
     private final Fills fills = new Fills();
     private final ListMultimap<Long, Queries.FullPort> fullPorts = ArrayListMultimap.create();
     private final ListMultimap<Long, PartReport.Blockage> blockages = ArrayListMultimap.create();
@@ -137,7 +140,7 @@ final class Census {
         return Duration.ofMillis(1000 + 4L * servers.size());
     }
 
-    Status.Reply status(String self, StatusPage page, boolean unconfirmed) {
+    Status.Reply status(String self, StatusPage page, boolean unconfirmed, List<String> problems) {
         Map<Integer, Status.ShardStatus> shards = new HashMap<>();
         catalog.shards().stream().forEach(shard -> shards.put(shard.id(), status(shard)));
         // A server whose shard is still to be made counts as one that is not available.
@@ -151,6 +154,9 @@ final class Census {
                 .filter(shard ->
                         shard.leader() == null || !awaitedGatherers(shard.id()).isEmpty())
                 .count();
+        List<SetAside> setAside = SetAsideCopy.open(catalog).stream()
+                .map(SetAsideCopy::forOperator)
+                .toList();
         return new Status.Reply(
                 self,
                 catalog.level(),
@@ -168,6 +174,9 @@ final class Census {
                         .map(deployment -> status(deployment, page.inDetail()))
                         .toList(),
                 unconfirmed,
+                setAside,
+                Stream.concat(setAside.stream().map(SetAside::inWords), problems.stream())
+                        .toList(),
                 page.later() == 0
                         ? null
                         : new Status.Rest(page.later(), page.rows().getLast().name(), laterProblems(page)));
@@ -206,6 +215,31 @@ final class Census {
                 .filter(shard -> catalog.shards().get(shard) == null)
                 .sorted()
                 .toList();
+    }
+
+    /** By server, its {@link Revocations#digest}. One of 0.5.0 has none. */
+    Map<String, Long> revoked() {
+        Map<String, Long> digests = new HashMap<>();
+        surveys.forEach((server, survey) ->
+                Optional.ofNullable(survey.revoked()).ifPresent(digest -> digests.put(server, digest)));
+        return digests;
+    }
+
+    /** The silent servers that a shard without a leader waits for. */
+    List<Server> missed() {
+        return catalog.shards().stream()
+                .filter(shard -> leader(shard.id()).isEmpty())
+                .flatMap(shard -> shard.copies().stream())
+                .distinct()
+                .filter(server -> !answered(server))
+                .flatMap(server -> Stream.ofNullable(catalog.server(server)))
+                .filter(Server::hasAddresses)
+                .toList();
+    }
+
+    /** A silent server whose port is open is not gone, so it is no reason to recover. */
+    void noteFrozen(String server) {
+        frozen.add(server);
     }
 
     boolean answered(String server) {
@@ -368,7 +402,13 @@ final class Census {
         if ((leader == null || awaitsSilentChunk(shard))
                 && faults.isEmpty()
                 && !surveys.keySet().containsAll(shard.copies())) {
-            needs.add("`recover --all`, if the servers that do not answer are gone for good");
+            List<String> stuck =
+                    shard.copies().stream().filter(frozen::contains).toList();
+            needs.add(
+                    stuck.isEmpty()
+                            ? "`recover --all`, if the servers that do not answer are gone for good"
+                            : "a restart of " + String.join(" or ", stuck)
+                                    + ", whose process is there but stands still");
         } else if (hasOutdatedMembers(shard) && copies.keySet().containsAll(shard.copies())) {
             needs.add("`recover`, if this lasts, since a log of it is from when it had other copies");
         }

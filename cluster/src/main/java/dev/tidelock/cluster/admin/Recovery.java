@@ -17,6 +17,7 @@ import dev.tidelock.cluster.control.restore.Mending;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.query.LogReports;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
 import dev.tidelock.cluster.shard.steward.Regrouping;
 import java.time.Duration;
@@ -52,11 +53,12 @@ final class Recovery {
         Integer id = request.shard();
         String from = request.server();
         Census census = census();
+        History before = census.catalog().history();
         List<RecoveryPlan> plans = id == null || from == null
                 ? needed(census, census.catalog().shards().stream())
-                : List.of(named(census, id, from));
+                : List.of(judged(named(census, id, from), census));
         if (plans.isEmpty()) {
-            return finish(request, List.of());
+            return finish(request, List.of(), before);
         }
         String risk =
                 plans.stream().map(RecoveryPlan::risk).collect(Collectors.joining("\n")) + Membership.Recover.CONFIRM;
@@ -72,14 +74,21 @@ final class Recovery {
             plans = needed(census, census.catalog().dataShards().stream());
         }
         done.addAll(calls.all(plans, this::carryOut));
-        return finish(request, done);
+        return finish(request, done, before);
     }
 
     /** It also finishes earlier calls, whose server may have died once their shards ran. */
-    private Membership.Recovered finish(Membership.Recover request, List<RecoveryPlan> done) {
-        Membership.Recovered reply = reply(request.server(), done);
-        if (request.all() && request.confirm() && !reply.connectors().isEmpty()) {
-            leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(reply.connectors()), MEND_PATIENCE);
+    private Membership.Recovered finish(Membership.Recover request, List<RecoveryPlan> done, History before) {
+        Membership.Recovered reply = reply(request.server(), done, before);
+        Catalog catalog = view.get();
+        History history = catalog.history();
+        // Also those that have lost nothing, since that rests on disks which nobody can vouch for.
+        List<String> touched = List.copyOf(connectors(
+                catalog,
+                (name, shard) -> reply.shards().contains(shard)
+                        || history.recoveredAt(shard) > catalog.deployments().stamp(name)));
+        if (request.all() && request.confirm() && !touched.isEmpty()) {
+            leaders.call(Shard.CATALOG, Controller.MEND, new Mending.Request(touched), MEND_PATIENCE);
         }
         return reply;
     }
@@ -96,10 +105,15 @@ final class Recovery {
         return census;
     }
 
-    private static List<RecoveryPlan> needed(Census census, Stream<Shard> shards) {
-        return shards.filter(shard -> RecoveryPlan.isNeeded(shard, census))
+    private List<RecoveryPlan> needed(Census census, Stream<Shard> shards) {
+        List<RecoveryPlan> plans = shards.filter(shard -> RecoveryPlan.isNeeded(shard, census))
                 .map(shard -> RecoveryPlan.of(shard, census))
                 .toList();
+        return calls.all(plans, plan -> judged(plan, census));
+    }
+
+    private RecoveryPlan judged(RecoveryPlan plan, Census census) {
+        return plan.inLightOf(census, LogReports.ask(calls, plan.shard(), plan.kept()));
     }
 
     private static RecoveryPlan named(Census census, int id, String from) {
@@ -124,7 +138,7 @@ final class Recovery {
             calls.all(plan.kept(), server -> calls.call(server, StartCheck.CLEAR, id, PATIENCE));
             return plan;
         }
-        var force = new Regrouping.Force(id, plan.kept());
+        var force = new Regrouping.Force(id, plan.kept(), plan.lossless());
         if (plan.way() == RecoveryPlan.Way.START_EMPTY) {
             // The new copy waits for an operator, as any empty one.
             if (id == Shard.CATALOG) {
@@ -145,15 +159,23 @@ final class Recovery {
         return plan;
     }
 
-    private Membership.Recovered reply(@Nullable String from, List<RecoveryPlan> done) {
+    private Membership.Recovered reply(@Nullable String from, List<RecoveryPlan> done, History before) {
         List<Integer> shards = done.stream().map(RecoveryPlan::shard).toList();
         Catalog catalog = view.get();
         History history = catalog.history();
-        Set<String> now = connectors(catalog, (_, shard) -> shards.contains(shard));
+        List<Integer> lossy = done.stream()
+                .filter(plan -> !plan.lossless())
+                .map(RecoveryPlan::shard)
+                .toList();
+        List<Integer> lossless = done.stream()
+                .filter(RecoveryPlan::lossless)
+                .map(RecoveryPlan::shard)
+                .toList();
+        Set<String> now = connectors(catalog, (_, shard) -> lossy.contains(shard));
         Set<String> earlier = Sets.difference(
                 connectors(
                         catalog,
-                        (name, shard) -> history.recoveredAt(shard)
+                        (name, shard) -> (lossless.contains(shard) ? before : history).mayHaveLostAt(shard)
                                 > catalog.deployments().stamp(name)),
                 now);
         List<String> connectors = List.copyOf(Sets.union(now, earlier));

@@ -1,11 +1,14 @@
 package dev.tidelock.cluster.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.shard.copy.CopyReport;
+import dev.tidelock.replication.raft.LogReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,8 +23,9 @@ import java.util.stream.Stream;
  *
  * @param kept the servers that it goes on with. Among copies of different histories, the first wins.
  * @param lost the servers whose copies it gives up
+ * @param lossless whether the kept logs hold every commit, unless a disk was rolled back
  */
-record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
+record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost, boolean lossless) {
     enum Way {
         /** The survivors become the group's only members. */
         FORCE,
@@ -90,14 +94,14 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
             if (!canTake(chosen, census)) {
                 throw refuse("server " + from + " cannot take " + label + "; name one that is active and answers");
             }
-            return new RecoveryPlan(id, Way.START_EMPTY, List.of(from), lost);
+            return new RecoveryPlan(id, Way.START_EMPTY, List.of(from), lost, false);
         }
         Way way = way(shard, census, survivors);
         if (!survivors.contains(from)) {
             throw refuse("no copy of " + label + " answers on server " + from + "; its copies are on "
                     + String.join(", ", shard.holders()));
         }
-        return new RecoveryPlan(id, way, survivors, way == Way.CLEAR ? List.of() : lost);
+        return new RecoveryPlan(id, way, survivors, way == Way.CLEAR ? List.of() : lost, false);
     }
 
     private static Way way(Shard shard, Census census, List<String> survivors) {
@@ -131,6 +135,28 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
                 && census.answered(row.server().id());
     }
 
+    /**
+     * This plan, with what the survivors' logs show.
+     *
+     * @param logs by server, of those that answer
+     */
+    RecoveryPlan inLightOf(Census census, Map<String, LogReport> logs) {
+        boolean holdsAll = way == Way.FORCE
+                && !lost.isEmpty()
+                && census.stops(shard).isEmpty()
+                && !census.hasOutdatedMembers(
+                        requireNonNull(census.catalog().shards().get(shard)))
+                && census.copies(shard).values().stream().noneMatch(CopyReport::gathering)
+                && logs.keySet().containsAll(kept)
+                && LogReport.holdEveryCommit(logs);
+        return new RecoveryPlan(shard, way, kept, lost, holdsAll);
+    }
+
+    /** A disk that was rolled back block by block looks like any other, so only the operator can know. */
+    private String condition() {
+        return "unless the disk of " + String.join(" or ", kept) + " was rolled back to an earlier state";
+    }
+
     String risk() {
         String recovering = "recovering " + Shard.label(shard);
         if (way == Way.CLEAR) {
@@ -142,18 +168,25 @@ record RecoveryPlan(int shard, Way way, List<String> kept, List<String> lost) {
             return recovering + " goes on with what damage or a backup has left of it, which may be nothing:"
                     + " acknowledged items may vanish or be delivered twice.";
         }
-        return recovering + " gives up its copies on " + String.join(", ", lost)
-                + (way == Way.START_EMPTY
-                        ? ", which are all that it has. It starts empty, and all its items vanish."
-                        : ". What only they saved is lost: acknowledged items may vanish or be delivered twice.")
+        return recovering + " gives up its copies on " + String.join(", ", lost) + cost()
                 + " Those servers must never start again with their old data.";
+    }
+
+    private String cost() {
+        if (way == Way.START_EMPTY) {
+            return ", which are all that it has. It starts empty, and all its items vanish.";
+        }
+        return lossless
+                ? ". Most of its copies are intact, so nothing is lost, " + condition() + "."
+                : ". What only they saved is lost: acknowledged items may vanish or be delivered twice.";
     }
 
     String outcome() {
         return Shard.label(shard) + " runs on " + String.join(", ", kept)
                 + (lost.isEmpty()
                         ? "."
-                        : ", and gets new copies by itself. It has given up those on " + String.join(", ", lost) + ".");
+                        : ", and gets new copies by itself. It has given up those on " + String.join(", ", lost) + ".")
+                + (lossless ? " It has lost nothing, " + condition() + "." : "");
     }
 
     static ClusterException refuse(String message) {

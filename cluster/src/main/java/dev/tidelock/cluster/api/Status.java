@@ -2,6 +2,7 @@ package dev.tidelock.cluster.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ public record Status(
      * @param unavailable shards that can commit nothing
      * @param unconfirmed whether the catalog has not confirmed that server's view, so that connectors may have been deployed,
      *     changed or undeployed without its knowing
+     * @param setAside the copies that hold what their shards lack, until an operator dismisses them
+     * @param problems what an operator should mend that is of no one shard or connector, in words. They include those copies.
      * @param rest null on the last page
      */
     public record Reply(
@@ -39,9 +42,17 @@ public record Status(
             List<ShardStatus> shards,
             List<ConnectorStatus> connectors,
             boolean unconfirmed,
+            List<SetAside> setAside,
+            List<String> problems,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Rest rest) {}
+            Rest rest) {
+        public Reply {
+            // Release 0.5.0 sends neither.
+            setAside = Objects.requireNonNullElse(setAside, List.of());
+            problems = Objects.requireNonNullElse(problems, List.of());
+        }
+    }
 
     /**
      * The connectors on the later pages.

@@ -164,6 +164,11 @@ public record Catalog(
         return facts.getOr(Fact.LEVEL, CLUSTER, Levels.FIRST);
     }
 
+    /** By their ids. It stays the same object while it has no news. */
+    public Table<String, Boolean> revokedTokens() {
+        return facts.table(Fact.REVOKED);
+    }
+
     public boolean balancing() {
         return facts.getOr(Fact.BALANCING, CLUSTER, true);
     }

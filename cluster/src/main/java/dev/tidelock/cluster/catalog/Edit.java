@@ -5,6 +5,7 @@ import static dev.tidelock.cluster.catalog.Fact.Whole.CLUSTER;
 
 import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.environment.Chance;
 import java.util.HashMap;
 import java.util.List;
@@ -139,6 +140,7 @@ public final class Edit {
     /** Takes those of a backup's facts that are about neither its servers nor its history. */
     public void restoreSettings(Catalog backup) {
         ForgottenNames.restore(this, backup);
+        backup.revokedTokens().rows().keySet().forEach(this::revoke);
         if (!backup.balancing()) {
             setBalancing(false);
         }
@@ -152,6 +154,12 @@ public final class Edit {
 
     private int level() {
         return facts.getOr(Fact.LEVEL, CLUSTER, base.level());
+    }
+
+    public void revoke(String token) {
+        if (base.revokedTokens().get(token) == null) {
+            set(Fact.REVOKED, token, true);
+        }
     }
 
     public void setBalancing(boolean on) {
@@ -174,6 +182,16 @@ public final class Edit {
         set(Fact.RECOVERED, shard, version);
         if (shard == Shard.CATALOG) {
             stop("");
+        }
+    }
+
+    /** For a recovery that this edit notes. Before that level, every recovery counts as one that may have lost something. */
+    public void noteLossless(int shard) {
+        if (level() >= Levels.TYPED) {
+            set(
+                    Fact.LOSSLESS,
+                    shard,
+                    new History.Lossless(version, base.history().mayHaveLostAt(shard)));
         }
     }
 

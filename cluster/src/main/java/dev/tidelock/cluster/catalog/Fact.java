@@ -70,6 +70,18 @@ public final class Fact<K extends Comparable<K>, V> {
     /** By label, the version of any other {@link Subject}. */
     static final Fact<String, String> SUBJECT_VERSION = new Fact<>("subjectVersion", new TypeReference<>() {});
 
+    /** The ids of the tokens that are revoked. None is ever taken back. */
+    static final Fact<String, Boolean> REVOKED = new Fact<>("revoked", new TypeReference<>() {});
+
+    /** By its id. */
+    static final Fact<String, SetAsideCopy> SET_ASIDE = new Fact<>("setAside", new TypeReference<>() {});
+
+    /** The ids of those that are no longer reported. */
+    static final Fact<String, Boolean> DISMISSED = new Fact<>("dismissed", new TypeReference<>() {});
+
+    /** By shard, the latest of its recoveries that lost nothing. */
+    static final Fact<Integer, History.Lossless> LOSSLESS = new Fact<>("lossless", new TypeReference<>() {});
+
     private final String name;
     private final TypeReference<Table<K, V>> type;
 

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * one backup therefore share no later version, and a version alone tells whether a view belongs to this one.
  */
 public final class History {
+    /** A recovery that lost nothing, and the latest before it that may have. Both are versions. */
+    record Lossless(long recovery, long lastLossy) {}
+
     private final Catalog catalog;
 
     /** For each version that a mark followed, that mark. */
@@ -75,6 +78,12 @@ public final class History {
     /** The version at which an operator last accepted what the shard may have lost, or 0. */
     public long recoveredAt(int shard) {
         return version(Fact.RECOVERED, shard);
+    }
+
+    /** The latest {@link #recoveredAt} that may have lost something, or 0. */
+    public long mayHaveLostAt(int shard) {
+        Lossless known = catalog.facts().get(Fact.LOSSLESS, shard);
+        return known != null && known.recovery() == recoveredAt(shard) ? known.lastLossy() : recoveredAt(shard);
     }
 
     /** The latest {@link #recoveredAt} that the shard is known to have logged, or 0. */

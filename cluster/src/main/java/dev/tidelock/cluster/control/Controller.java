@@ -11,13 +11,17 @@ import dev.tidelock.cluster.api.Deploy;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
+import dev.tidelock.cluster.api.Revoke;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.CatalogView;
+import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Footprint;
+import dev.tidelock.cluster.catalog.SetAsideCopy;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.deploy.Deployer;
@@ -46,6 +50,7 @@ import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.cluster.shard.aside.SetAsideWatch;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.copy.LastOrder;
 import dev.tidelock.cluster.shard.loss.Recoveries;
@@ -119,6 +124,10 @@ public final class Controller implements Copy.CatalogDuty {
     public static final Method<Upgrade, Upgrade.Reply> UPGRADE =
             new Method<>("upgrade", Upgrade.class, Upgrade.Reply.class);
 
+    public static final Method<Revoke, Boolean> REVOKE = new Method<>("revoke", Revoke.class, Boolean.class);
+    public static final Method<SetAside.Dismiss, Boolean> DISMISS =
+            new Method<>("dismiss", SetAside.Dismiss.class, Boolean.class);
+
     /** Asks for the catalog after a version. The answer waits for a commit, which a former leader cannot make. */
     public static final Method<Long, ByteString> CONFIRM = new Method<>("confirm", Long.class, ByteString.class);
 
@@ -189,6 +198,9 @@ public final class Controller implements Copy.CatalogDuty {
             new Mending(term.writer(), term.deployer(), calls, leaders).mend(request);
             return true;
         });
+        serveEdit(REVOKE, (edit, request) -> edit.revoke(request.jti()));
+        serveEdit(SetAsideWatch.REPORT, (edit, report) -> report.copy().record(edit, report.harmless()));
+        serveEdit(DISMISS, (edit, request) -> request.ids().forEach(id -> SetAsideCopy.dismiss(edit, id)));
         serve(RECOVER, (term, _) -> {
             term.rollbacks().recover();
             return true;
@@ -286,9 +298,21 @@ public final class Controller implements Copy.CatalogDuty {
                                     ? recovered.movingTo(survivors.subList(0, Shard.COPIES))
                                     : recovered);
                     edit.noteRecovered(shard.id());
+                    if (force.lossless()) {
+                        edit.noteLossless(shard.id());
+                    }
                 }
             });
             return term.writer().committed().version();
+        });
+    }
+
+    /** For an edit that can be repeated, and that does no harm if it comes late. */
+    private <Q> void serveEdit(Method<Q, Boolean> method, BiConsumer<Edit, Q> change) {
+        serve(method, (term, request) -> {
+            Rollbacks.requireWorking(term.writer().committed());
+            term.writer().update(edit -> change.accept(edit, request));
+            return true;
         });
     }
 

@@ -43,7 +43,19 @@ class CensusTest {
         var copy = new CopyReport(
                 SHARD.id(), false, true, 2, NEW, List.of(), 100, CopyReport.Stop.FORKED, null, false, false);
         var survey = new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy),
+                List.of(),
+                List.of(),
+                null,
+                null,
+                null,
+                Map.of(),
+                Set.of(),
+                "0.3.0",
+                1,
+                null,
+                null,
+                null);
         var census = new Census(
                 Catalogs.edited(Catalogs.crowd(4), edit -> edit.put(SHARD)), Map.of("s0", survey, "s1", survey));
 
@@ -56,7 +68,7 @@ class CensusTest {
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey(false, OLD, 100), "s1", survey(false, OLD, 100)));
-        assertThat(census.status("s0", NO_CONNECTORS, false).servers())
+        assertThat(census.status("s0", NO_CONNECTORS, false, List.of()).servers())
                 .extracting(Status.ServerStatus::version)
                 .containsExactly("0.3.0", "0.3.0", "0.2.0");
     }
@@ -76,11 +88,12 @@ class CensusTest {
                 "0.3.0",
                 1,
                 null,
+                null,
                 null);
         Census census = new Census(
                 Catalogs.edited(Catalogs.crowd(3), edit -> edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD))),
                 Map.of("s0", survey, "s1", survey(false, OLD, 100)));
-        assertThat(census.status("s0", NO_CONNECTORS, false).servers())
+        assertThat(census.status("s0", NO_CONNECTORS, false, List.of()).servers())
                 .allMatch(Status.ServerStatus::up)
                 .extracting(Status.ServerStatus::state)
                 .containsExactly("active", "active", "slow");
@@ -99,11 +112,12 @@ class CensusTest {
                 survey(false, NEW, 100),
                 "s3",
                 survey(new CopyReport(SHARD.id(), false, true, 2, NEW, List.of(), 0, null, null, true, false))));
-        int before =
-                new Census(catalog, surveys).status("s0", NO_CONNECTORS, false).unavailable();
+        int before = new Census(catalog, surveys)
+                .status("s0", NO_CONNECTORS, false, List.of())
+                .unavailable();
         surveys.remove("s1");
         assertThat(new Census(catalog, surveys)
-                        .status("s0", NO_CONNECTORS, false)
+                        .status("s0", NO_CONNECTORS, false, List.of())
                         .unavailable())
                 .isEqualTo(before + 1);
     }
@@ -118,7 +132,7 @@ class CensusTest {
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
         var none = new Queries.Survey(
-                List.of(), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null, null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -136,6 +150,18 @@ class CensusTest {
 
     private static Queries.Survey survey(CopyReport copy) {
         return new Queries.Survey(
-                List.of(copy), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null);
+                List.of(copy),
+                List.of(),
+                List.of(),
+                null,
+                null,
+                null,
+                Map.of(),
+                Set.of(),
+                "0.3.0",
+                1,
+                null,
+                null,
+                null);
     }
 }

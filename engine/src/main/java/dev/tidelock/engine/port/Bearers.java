@@ -37,6 +37,12 @@ final class Bearers {
         }
     }
 
+    void checkBeforeNextStep() {
+        if (!uses.isEmpty()) {
+            checkNow.schedule();
+        }
+    }
+
     private void check() {
         uses.removeIf(use -> use.lane().waiting.count() == 0 || !use.lane().part.isOpen());
         long nowMillis = context.host.epochMillis(context.nowNanos);

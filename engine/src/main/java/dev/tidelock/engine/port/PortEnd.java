@@ -143,6 +143,11 @@ public final class PortEnd extends OwnEnd {
         }
     }
 
+    /** See {@link Admin#checkTokens}. */
+    public void checkTokens() {
+        bearers.checkBeforeNextStep();
+    }
+
     /** See {@link Admin#streams}. */
     public Set<String> streams() {
         return lanes().stream()

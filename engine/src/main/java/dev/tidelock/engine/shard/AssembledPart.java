@@ -220,6 +220,10 @@ final class AssembledPart {
         return Map.copyOf(Maps.transformValues(ports, PortEnd::streams));
     }
 
+    void checkTokens() {
+        ports.values().forEach(PortEnd::checkTokens);
+    }
+
     void searchAgain() {
         regions.values().forEach(Region::schedule);
     }

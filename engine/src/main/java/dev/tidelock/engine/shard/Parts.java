@@ -352,6 +352,11 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
+    public void checkTokens() {
+        parts.values().forEach(AssembledPart::checkTokens);
+    }
+
+    @Override
     public void freeze(long deployment, boolean frozen, Runnable saved) {
         change(deployment, saved, part -> part.enter(frozen ? Stage.FROZEN : Stage.RUNNING));
     }

@@ -45,6 +45,7 @@ public final class NettyTransport implements Transport {
     final ChannelGroup channels;
     final RelayFinder relayFinder;
     private final Dialler dialler;
+    private final boolean proxied;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Integer, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
     private final List<Consumer<String>> lossListeners = new CopyOnWriteArrayList<>();
@@ -61,6 +62,7 @@ public final class NettyTransport implements Transport {
     private long collectedMillis = StallLog.collectingMillis();
 
     public NettyTransport(ServerLoop loop, TransportOptions options) throws IOException {
+        proxied = options.proxy() != null;
         serverId = options.serverId();
         clusterId = options.clusterId();
         levels = options.levels();
@@ -172,6 +174,16 @@ public final class NettyTransport implements Transport {
         var inquiry = new Inquiry(this, address, timeout, _ -> {});
         dial(address, inquiry);
         return inquiry.greeting;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isListening(String address, Duration timeout) {
+        if (proxied) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var inquiry = new Inquiry(this, address, timeout, _ -> {});
+        dial(address, inquiry);
+        return inquiry.opened;
     }
 
     @Override

@@ -14,6 +14,8 @@ import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.Purge;
 import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.api.Revoke;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
@@ -111,6 +113,8 @@ public final class AdminApi implements AutoCloseable {
                 Map.entry("restore-store", onBackups(Restore.Store.class, AdminApi::store)),
                 Map.entry("restore-finish", onBackups(Restore.class, BackupAdmin::finish)),
                 Map.entry("restore-abandon", onBackups(Restore.Abandon.class, BackupAdmin::abandon)),
+                Map.entry("dismiss", onCluster(SetAside.Dismiss.class, ClusterAdmin::dismiss)),
+                Map.entry("revoke", onCluster(Revoke.class, ClusterAdmin::revoke)),
                 Map.entry("adopt", onCluster(Membership.Adopt.class, ClusterAdmin::adopt)),
                 Map.entry("upgrade", onCluster(Upgrade.class, ClusterAdmin::upgrade)),
                 Map.entry("top", new Method<>(Top.class, this::top)),
@@ -222,7 +226,7 @@ public final class AdminApi implements AutoCloseable {
         return new Method<>(type, (request, grants, admin) -> {
             if (!grants.administersCluster()) {
                 throw Failure.FORBIDDEN.because(
-                        "only a token with the admin right '*' may change the servers, back up or restore");
+                        "only a token with the admin right '*' may change the servers, revoke tokens, back up or restore");
             }
             return body.apply(admin, request);
         });

@@ -7,6 +7,7 @@ import dev.tidelock.cluster.Directory.Route;
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.Server;
 import dev.tidelock.cluster.Service;
+import dev.tidelock.engine.Door;
 import dev.tidelock.server.api.Cancellable;
 import dev.tidelock.server.api.Failure;
 import dev.tidelock.server.api.Network;
@@ -18,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Has single requests answered by whichever server leads their port's shard. */
 public final class Forwarder {
     private final Ports ports;
     private final String self;
+    private final Supplier<Door> door;
     private final BooleanSupplier live;
     private final LongFunction<EventExecutor> threads;
     private final Service service;
@@ -36,12 +39,13 @@ public final class Forwarder {
      * @param threads see {@link Network#threadFor}
      */
     public Forwarder(Ports ports, Member member, BooleanSupplier live, LongFunction<EventExecutor> threads) {
-        this(ports, member.self().id(), live, threads, handler -> member.service("ports.v3", handler));
+        this(ports, member.self().id(), member::door, live, threads, handler -> member.service("ports.v3", handler));
     }
 
     private Forwarder(
             Ports ports,
             String self,
+            Supplier<Door> door,
             BooleanSupplier live,
             LongFunction<EventExecutor> threads,
             Function<Service.Handler, Service> services) {
@@ -49,6 +53,7 @@ public final class Forwarder {
         this.live = live;
         this.threads = threads;
         this.self = self;
+        this.door = door;
         service = services.apply((_, request) -> serve(request));
     }
 
@@ -57,6 +62,7 @@ public final class Forwarder {
         return new Forwarder(
                 ports,
                 "",
+                () -> Door.OPEN,
                 () -> network.liveness().isLive(),
                 network::threadFor,
                 handler -> (server, request, _) -> handler.handle(server, request));
@@ -132,6 +138,12 @@ public final class Forwarder {
     }
 
     private CompletableFuture<Response> serve(LeaderRequest leaderRequest, EventExecutor thread) {
+        // The server that let the token in may have been away when it was revoked.
+        if (leaderRequest.bearer() != null
+                && door.get().isRevoked(leaderRequest.bearer().id())) {
+            return CompletableFuture.completedFuture(
+                    ShardSession.lastResponse(Failure.UNAUTHENTICATED.because("the token has been revoked")));
+        }
         var located = new CompletableFuture<CompletableFuture<Route>>();
         CompletableFuture<Response> response = Cancellable.compose(
                 located,

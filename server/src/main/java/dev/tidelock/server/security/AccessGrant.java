@@ -1,6 +1,8 @@
 package dev.tidelock.server.security;
 
 import dev.tidelock.engine.Bearer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Who is asking: the grants of a token that was good when it was shown. */
@@ -15,6 +17,11 @@ public interface AccessGrant {
      * @throws dev.tidelock.server.api.ApiException if the token has since expired or been revoked
      */
     Grants grants();
+
+    /** Has {@code check} started, and awaited, when the catalog revokes the token. Returns what ends that. */
+    default Runnable onRevocation(Supplier<CompletableFuture<?>> check) {
+        return () -> {};
+    }
 
     /** Null without credentials. */
     default @Nullable Bearer bearer() {

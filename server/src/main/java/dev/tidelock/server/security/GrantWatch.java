@@ -1,6 +1,7 @@
 package dev.tidelock.server.security;
 
 import dev.tidelock.server.api.ApiException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,16 @@ public final class GrantWatch {
             }
         };
         Future<?> checks = thread.scheduleWithFixedDelay(check, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-        return () -> checks.cancel(false);
+        Runnable forget = grant.onRevocation(() -> CompletableFuture.runAsync(
+                () -> {
+                    if (!checks.isCancelled()) {
+                        check.run();
+                    }
+                },
+                thread));
+        return () -> {
+            checks.cancel(false);
+            forget.run();
+        };
     }
 }

@@ -12,7 +12,7 @@ import java.util.UUID;
  * A client's credential: a JSON Web Token signed by the cluster's authority.
  *
  * @param text the secret, for {@code TIDELOCK_TOKEN}
- * @param id what to list in {@link ServerCredentials#REVOKED} to revoke it
+ * @param id by which it is revoked
  */
 public record Token(String text, String id, Instant expires, Grants grants) {
     /** Names the format of the claims, and changes when one changes its meaning. */

@@ -11,17 +11,26 @@ import dev.tidelock.engine.Bearer;
 import dev.tidelock.net.TlsIdentity;
 import dev.tidelock.server.api.ApiException;
 import dev.tidelock.server.api.Failure;
+import java.io.Closeable;
 import java.io.IOException;
 import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the holders of tokens that the cluster's authority signed. */
 final class TokenAuthenticator implements Authenticator {
     private static final String SCHEME = "Bearer ";
 
+    private record Watch(String token, Supplier<CompletableFuture<?>> check) {}
+
     private final JWTVerifier verifier;
+    private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
     private final RevokedTokens revoked;
     // A signature costs far more to check than a request costs to serve.
     private final Cache<String, Token> verified =
@@ -61,11 +70,37 @@ final class TokenAuthenticator implements Authenticator {
             }
 
             @Override
+            public Runnable onRevocation(Supplier<CompletableFuture<?>> check) {
+                var watch = new Watch(token.id(), check);
+                watches.add(watch);
+                return () -> watches.remove(watch);
+            }
+
+            @Override
             public Bearer bearer() {
                 return new Bearer(
                         RevokedTokens.number(token.id()), token.expires().toEpochMilli());
             }
         };
+    }
+
+    @Override
+    public Closeable follow(Supplier<Set<String>> revokedInCatalog) {
+        revoked.follow(revokedInCatalog);
+        return revoked;
+    }
+
+    @Override
+    public Set<String> listedTokens() {
+        return revoked.inFile();
+    }
+
+    @Override
+    public Future<?> turnOut(String token) {
+        return CompletableFuture.allOf(watches.stream()
+                .filter(watch -> watch.token().equals(token))
+                .map(watch -> watch.check().get())
+                .toArray(CompletableFuture[]::new));
     }
 
     @Override

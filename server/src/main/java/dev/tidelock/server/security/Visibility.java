@@ -1,5 +1,6 @@
 package dev.tidelock.server.security;
 
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Why;
@@ -21,6 +22,10 @@ public record Visibility(Grants grants) {
         if (grants.administersCluster()) {
             return all;
         }
+        List<SetAside> setAside = all.setAside().stream()
+                .map(this::narrowed)
+                .filter(copy -> !copy.connectors().isEmpty())
+                .toList();
         return new Status.Reply(
                 all.answeredBy(),
                 all.level(),
@@ -33,6 +38,8 @@ public record Visibility(Grants grants) {
                         .filter(connector -> grants.administers(connector.name()))
                         .toList(),
                 all.unconfirmed(),
+                setAside,
+                setAside.stream().map(SetAside::inWords).toList(),
                 all.rest());
     }
 
@@ -70,6 +77,12 @@ public record Visibility(Grants grants) {
     /** Of the metrics. A server's own figures name no connector, and any token may read them. */
     public boolean covers(String connector) {
         return grants.monitors(connector);
+    }
+
+    private SetAside narrowed(SetAside copy) {
+        List<String> own =
+                copy.connectors().stream().filter(grants::administers).toList();
+        return new SetAside(copy.id(), copy.server(), copy.shard(), copy.folder(), own);
     }
 
     private Why.Cause fromOutside(String connector, Why.Cause cause) {

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RevokedTokensTest {
@@ -45,6 +48,26 @@ class RevokedTokensTest {
         Files.delete(file());
         Files.createSymbolicLink(file(), folder.resolve("unmounted"));
         assertThatThrownBy(() -> new RevokedTokens(file())).hasMessageContaining("cannot read");
+    }
+
+    @Test
+    @Timeout(30)
+    void aFileThatCannotBeReadPromptlyHoldsUpNoQuestion() throws IOException, InterruptedException {
+        Files.writeString(file(), ID);
+        try (var revoked = new RevokedTokens(file())) {
+            revoked.follow(Set::of);
+            Path pipe = folder.resolve("pipe");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            Files.move(pipe, file(), StandardCopyOption.ATOMIC_MOVE);
+
+            // Opening it waits for the reader, which then waits for the end of the file.
+            try (var _ = Files.newOutputStream(file())) {
+                assertThat(revoked.contains(ID)).isTrue();
+                assertThat(revoked.fault()).isEmpty();
+                Files.delete(file());
+            }
+        }
     }
 
     private Path file() {

@@ -2,6 +2,7 @@ package dev.tidelock.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.api.Top;
 import java.util.List;
@@ -18,11 +19,25 @@ class VisibilityTest {
         var bugs = new Status.BugsMet(1, "Could not change secret");
         var server =
                 new Status.ServerStatus("s1", "a", "m", "", "", true, "active", null, "", 3, certificate, bugs, "0");
-        var all = new Status.Reply("s1", 3, List.of(server), 1, 1, shard, List.of(shard), List.of(), false, null);
+        var copy = new SetAside("1f", "s1", 1, "groups/shard-1", List.of("own", "secret"));
+        var all = new Status.Reply(
+                "s1",
+                3,
+                List.of(server),
+                1,
+                1,
+                shard,
+                List.of(shard),
+                List.of(),
+                false,
+                List.of(copy),
+                List.of(copy.inWords()),
+                null);
 
         Status.Reply seen = tenant.of(all);
 
         assertThat(seen.toString()).doesNotContain("secret");
+        assertThat(seen.problems()).singleElement().asString().contains("operations of own may");
         assertThat(seen.shards().getFirst().waitingFor()).isNotNull();
         assertThat(new Visibility(Grants.ALL).of(all)).isEqualTo(all);
     }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,6 +104,7 @@ public final class Queries {
      * @param asleep by deployment, why its part sleeps; null from release 0.4.0
      * @param blocked null from release 0.5.0
      * @param congested the peers that it hears, but late
+     * @param revoked a digest of the tokens that it refuses; null from release 0.5.0
      * @param release the one that it runs, which the catalog learns only while it has a leader
      */
     public record Survey(
@@ -117,7 +119,8 @@ public final class Queries {
             String release,
             int newestLevel,
             Status.@Nullable Certificate certificate,
-            Status.@Nullable BugsMet bugs) {}
+            Status.@Nullable BugsMet bugs,
+            @Nullable Long revoked) {}
 
     /** What blocks some of a deployment's buffers and cells. */
     public record Blocked(long deployment, PartReport.Blockage blockage) {}
@@ -175,6 +178,7 @@ public final class Queries {
     private final Supplier<Optional<String>> fault;
     private final SlowWatch slowWatch;
     private final int newestLevel;
+    private final LongSupplier revoked;
     private final Supplier<Optional<Status.Certificate>> certificate;
 
     public Queries(
@@ -182,7 +186,9 @@ public final class Queries {
             Supplier<Optional<String>> fault,
             SlowWatch slowWatch,
             int newestLevel,
-            Supplier<Optional<Status.Certificate>> certificate) {
+            Supplier<Optional<Status.Certificate>> certificate,
+            LongSupplier revoked) {
+        this.revoked = revoked;
         this.certificate = certificate;
         this.newestLevel = newestLevel;
         this.slowWatch = slowWatch;
@@ -191,6 +197,7 @@ public final class Queries {
     }
 
     public void serve(Calls calls) {
+        LogReports.serve(calls, copies);
         calls.serve(ENDS, this::ends);
         calls.serve(
                 STREAMS,
@@ -255,7 +262,8 @@ public final class Queries {
                 Release.VERSION,
                 newestLevel,
                 certificate.get().orElse(null),
-                bugsMet());
+                bugsMet(),
+                revoked.getAsLong());
     }
 
     private static Status.@Nullable BugsMet bugsMet() {

@@ -12,6 +12,7 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.ShardAssignment;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Deadline;
+import dev.tidelock.cluster.shard.aside.SetAsideWatch;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
 import dev.tidelock.cluster.shard.copy.CopyReport;
@@ -49,6 +50,7 @@ public final class Reconciler implements AutoCloseable {
     private final Copies copies;
     private final Leaders leaders;
     private final Gauges gauges;
+    private final SetAsideWatch setAside;
     private final Demotions demotions;
     private final WarmUps warmUps;
     private final Handovers handovers;
@@ -67,6 +69,7 @@ public final class Reconciler implements AutoCloseable {
     private Saves saves;
     private final Set<Integer> forgotten = new HashSet<>();
     private boolean sealed;
+    private boolean retired;
     private long assignedVersion;
     private boolean assignedConfirmed;
     private Deadline chores = Deadline.after(Duration.ZERO);
@@ -83,7 +86,9 @@ public final class Reconciler implements AutoCloseable {
             Leaders leaders,
             WarmUps warmUps,
             Gauges gauges,
-            SlowWatch slowWatch) {
+            SlowWatch slowWatch,
+            SetAsideWatch setAside) {
+        this.setAside = setAside;
         this.self = config.self().id();
         this.transport = transport;
         this.folder = folder;
@@ -169,6 +174,9 @@ public final class Reconciler implements AutoCloseable {
         // Read in this order, so that a confirmed view is at least as late as the answer that confirmed it.
         boolean confirmed = view.confirmed();
         Catalog catalog = view.get();
+        if (retired) {
+            return;
+        }
         if (!joined) {
             if (!founders.isEmpty()) {
                 copies.start(Shard.CATALOG, founders);
@@ -208,9 +216,32 @@ public final class Reconciler implements AutoCloseable {
             gauges.sample(catalog, reports);
             warmUps.prepareForFailovers();
             copies.reviewService();
+            if (confirmed) {
+                reviewSetAside(catalog);
+            }
         }
         handovers.review(catalog);
         begun = true;
+    }
+
+    private void reviewSetAside(Catalog catalog) {
+        Set<Integer> held = copies.held();
+        setAside.folders()
+                .review(
+                        catalog,
+                        copies.stored(),
+                        shard -> !held.contains(shard) || catalog.shards().get(shard) == null);
+        setAside.reportSoon();
+    }
+
+    /** For a server that was removed. It may have served copies that were given up, so it reports those before it stops. */
+    public void retire(Catalog confirmed) {
+        working.run(() -> {
+            retired = true;
+            copies.closeAll();
+            setAside.folders().review(confirmed, copies.stored(), _ -> true);
+        });
+        setAside.report();
     }
 
     private void reportForgotten(Catalog catalog) {

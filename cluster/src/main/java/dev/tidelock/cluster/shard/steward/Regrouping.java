@@ -21,8 +21,12 @@ public final class Regrouping {
     /** Asks the leader to carry out the move that the catalog recorded at version {@code stamp}. */
     public record Move(int shard, long stamp) {}
 
-    /** Asks a surviving copy to go on with only {@code survivors}. */
-    public record Force(int shard, List<String> survivors) {}
+    /** Asks a surviving copy to go on with only {@code survivors}, whose logs hold every commit if it is {@code lossless}. */
+    public record Force(int shard, List<String> survivors, boolean lossless) {
+        public Force(int shard, List<String> survivors) {
+            this(shard, survivors, false);
+        }
+    }
 
     public static final Method<Move, Boolean> MOVE = new Method<>("regroup", Move.class, Boolean.class);
     public static final Method<Force, Boolean> FORCE = new Method<>("force", Force.class, Boolean.class);

@@ -57,7 +57,7 @@ final class Saves {
         seen = catalog;
         return now - dueNanos >= 0
                 || (partsChanged && now - restedNanos >= 0)
-                || (news && (savedVersion == 0 || hasNewDuties(catalog)));
+                || (news && (savedVersion == 0 || hasNewDuties(catalog) || hasNewRevocations(catalog)));
     }
 
     /** A part that has left counts too, and on the catalog's servers every part does, or a copy that is put back would run it again. */
@@ -67,6 +67,11 @@ final class Saves {
                         Stream.of(now), Stream.ofNullable(seen.deployments().get(now.name()))))
                 .flatMap(deployment -> Stream.concat(Stream.of(Shard.CATALOG), deployment.layout().shards().stream()))
                 .anyMatch(shard -> catalog.copies(shard).contains(self));
+    }
+
+    /** A restart must not let a token in again. */
+    private boolean hasNewRevocations(Catalog catalog) {
+        return catalog.revokedTokens().keysAfter(savedVersion).findAny().isPresent();
     }
 
     private boolean hasNewDuties(Catalog catalog) {
