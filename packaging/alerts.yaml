@@ -14,8 +14,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready, so stop no other server. Its /readyz says why."
+      - alert: TidelockClusterDown
+        expr: absent(up{job="tidelock"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server answers, so every connector waits."
+      # A dead server's series end. So a shard whose last copy has gone stays at 0 for as long as any server is down.
+      - record: shard:tidelock_shard_leader:max
+        expr: |
+          max by (shard) (tidelock_shard_leader)
+          or (shard:tidelock_shard_leader:max * 0 and on () up{job="tidelock"} == 0)
       - alert: TidelockShardHasNoLeader
-        expr: max by (shard) (tidelock_shard_leader) == 0
+        expr: shard:tidelock_shard_leader:max == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -52,7 +63,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "An item in {{ $labels.connector }}/{{ $labels.buffer }} has waited for over 15 minutes."
+          summary: "An item in {{ $labels.connector }}/{{ $labels.buffer }} has been ready to leave for over 15 minutes."
       - alert: TidelockBacklogHoldsWritersBack
         expr: max by (connector, buffer, limit) (tidelock_backlog_limit) > 0
         for: 5m

@@ -28,6 +28,7 @@ interface ShardStatus {
   leader: string | null;
   copies: string[];
   waitingFor: string | null;
+  onlyMoving: boolean;
 }
 
 interface ConnectorStatus {
@@ -36,6 +37,7 @@ interface ConnectorStatus {
   ports: { name: string; operation: string }[];
   fragments: { server: string | null; copies: string[] }[];
   buffers: { name: string; fill: number | null; capacity: number; fullness: number | null; groups?: boolean }[];
+  bufferedItems: number;
   backlogs: Backlog[];
   problems: string[];
 }
@@ -143,6 +145,7 @@ interface BufferContent {
   name: string;
   fill: number | null;
   capacity: number;
+  itemsInGroups?: number;
   items: Item[];
 }
 

@@ -22,8 +22,8 @@ export function health(status) {
   if (down > 0) {
     return { level: "warn", text: `${down} of ${counted(status.servers.length, "server")} down` };
   }
-  if (status.underReplicated > 0) {
-    return { level: "warn", text: `${counted(status.underReplicated, "shard")} catching up` };
+  if (shortOfACopy(status) > 0) {
+    return { level: "warn", text: `${counted(shortOfACopy(status), "shard")} catching up` };
   }
   const failed = status.servers.find((server) => server.bugs);
   if (failed) {
@@ -39,7 +39,15 @@ export function health(status) {
   if (status.rest?.problems.length) {
     return { level: "warn", text: "A connector has a problem" };
   }
+  if (status.underReplicated > 0) {
+    return { level: "good", text: `${counted(status.underReplicated, "shard")} moving` };
+  }
   return { level: "good", text: `Healthy · ${counted(status.servers.length, "server")}` };
+}
+
+/** @param {Status} status */
+function shortOfACopy({ underReplicated, catalog, shards }) {
+  return underReplicated - [catalog, ...shards].filter((shard) => shard.onlyMoving).length;
 }
 
 /** @returns {View} */
@@ -71,8 +79,8 @@ export function clusterView() {
 function totals(status, old) {
   const up = status.servers.filter((server) => server.up).length;
   const buffers = status.connectors.flatMap((connector) => connector.buffers).filter((each) => !holdsDeadLetters(each));
-  const items = figure(buffers.reduce((sum, buffer) => sum + (buffer.fill ?? 0), 0));
-  const units = buffers.some((buffer) => buffer.groups && buffer.fill) ? "items and groups" : "items";
+  const items = figure(status.connectors.reduce((sum, connector) => sum + connector.bufferedItems, 0));
+  const short = shortOfACopy(status);
   const [alive, leader] = isCutOff(status) ? ["in reach", "leader in reach"] : ["up", "leader"];
   const unknown = buffers.filter((buffer) => buffer.fill === null).length;
   return make(
@@ -84,13 +92,13 @@ function totals(status, old) {
       up < status.servers.length ? "warn" : "",
     ),
     tile(figure(status.unavailable), `shards with no ${leader}`, status.unavailable > 0 ? "bad" : ""),
-    tile(figure(status.underReplicated), "shards short of a copy", status.underReplicated > 0 ? "warn" : ""),
+    tile(figure(short), "shards short of a copy", short > 0 ? "warn" : ""),
     tile(figure(status.connectors.length + (status.rest?.connectors ?? 0)), "connectors", ""),
     unknown === 0
-      ? tile(items, `${units} in buffers${status.rest ? ` of the first ${figure(status.connectors.length)}` : ""}`, "")
+      ? tile(items, `items in buffers${status.rest ? ` of the first ${figure(status.connectors.length)}` : ""}`, "")
       : tile(
           items === "0" ? "Unknown" : `${items} or more`,
-          `${units} in buffers: ${counted(unknown, "buffer")} did not answer`,
+          `items in buffers: ${counted(unknown, "buffer")} did not answer`,
           "warn",
         ),
   );
@@ -194,7 +202,7 @@ function shards(status, old) {
       make("strong", "", shard === status.catalog ? "Catalog" : `Shard ${shard.id}`),
       make("span", "row", swatch(colourOf(shard.leader)), make("span", "name", shard.leader ?? none)),
       make("span", "quiet", `copies on ${shard.copies.join(", ")}`),
-      make("span", shard.waitingFor ? "warn" : "quiet", (old ? "was " : "") + condition(shard, cutOff)),
+      make("span", shard.waitingFor && !shard.onlyMoving ? "warn" : "quiet", (old ? "was " : "") + condition(shard, cutOff)),
     ),
   );
   return make("div", "card", ...rows);
@@ -216,9 +224,10 @@ function stateOf({ id, state }, status) {
  * @param {ShardStatus} shard
  * @param {boolean} cutOff
  */
-function condition({ leader, waitingFor }, cutOff) {
+function condition({ leader, waitingFor, onlyMoving }, cutOff) {
   if (!leader) {
     return `${cutOff ? "out of reach" : "stopped"}, and waiting for ${waitingFor}`;
   }
+  if (onlyMoving) return `running and whole, during ${waitingFor}`;
   return waitingFor ? `running; to be whole it needs ${waitingFor}` : "running, and caught up";
 }

@@ -124,7 +124,7 @@ function clients(inspection, port) {
  * @param {Inspection} inspection
  * @param {BufferContent} content
  */
-function items(inspection, { fill, items: shown }) {
+function items(inspection, { fill, itemsInGroups, items: shown }) {
   const hidden = (fill ?? 0) - shown.length;
   // Fewer items than were asked for are all that fit in an answer.
   const more =
@@ -132,11 +132,21 @@ function items(inspection, { fill, items: shown }) {
       ? make("p", "quiet more", `and ${figure(hidden)} more`)
       : moreButton("items", shown.length, hidden);
   return [
-    make("h3", "", fill === null ? "Number of items not known" : `${counted(fill, "item")}, oldest first`),
+    make("h3", "", fill === null ? "Number of items not known" : `${held(fill, itemsInGroups)}, oldest first`),
     ...(fill === null ? silence(inspection) : []),
     ...shown.flatMap(item),
     ...(hidden > 0 ? [more] : []),
   ];
+}
+
+/**
+ * @param {number} fill
+ * @param {number | undefined} itemsInGroups
+ */
+function held(fill, itemsInGroups) {
+  return itemsInGroups === undefined
+    ? counted(fill, "item")
+    : `${counted(itemsInGroups, "item")} in ${counted(fill, "group")}`;
 }
 
 /** @param {Item} item */

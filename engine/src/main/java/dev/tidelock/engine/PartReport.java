@@ -69,7 +69,8 @@ public record PartReport(
      * @param closedToNewClients why a port turns new clients away; null if it does not
      * @param contents at a keyed buffer's first output, which reports for all of it: what it holds, in words
      * @param groups whether {@code waiting} counts the groups of a join
-     * @param items as {@code waiting}, but an open group counts as its items. It is 0 from release 0.4.0.
+     * @param items as {@code waiting}, but a group counts as its items
+     * @param keyed at a keyed buffer's first output; null from release 0.5.0
      */
     public record EndReport(
             int region,
@@ -91,7 +92,15 @@ public record PartReport(
             @Nullable String closedToNewClients,
             @Nullable String contents,
             boolean groups,
-            long items) {}
+            long items,
+            @Nullable Keyed keyed) {}
+
+    /**
+     * What only a delay, join or jobs has. The counts are since the term began.
+     *
+     * @param hasKeys whether it can be searched by key
+     */
+    public record Keyed(boolean hasKeys, long failedJobs, long expiredLeases, long lateGroups) {}
 
     /**
      * How a backlog stands.

@@ -6,6 +6,7 @@ import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.model.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +63,15 @@ final class InspectCommand implements Callable<Integer> {
         } else {
             print(reply);
         }
+        if (key != null && !output.json && reply.buffers().stream().anyMatch(InspectCommand::isLeftOut)) {
+            Output.note("Only joins and jobs have keys. To see what the other buffers hold, leave out --key.");
+        }
         reply.unreachable().forEach(part -> Output.note("Left out: " + part));
         return reply.unreachable().isEmpty() ? 0 : Failure.UNKNOWN;
+    }
+
+    private static boolean isLeftOut(Inspect.BufferContent buffer) {
+        return Objects.equals(buffer.searched(), false) && !Objects.equals(buffer.fill(), 0L);
     }
 
     private Inspect.Reply page(Inspect.@Nullable Rest after) {
@@ -89,7 +97,12 @@ final class InspectCommand implements Callable<Integer> {
     private Inspect.BufferContent joined(Inspect.BufferContent first, Inspect.BufferContent more) {
         Stream<Inspect.Item> items = Stream.concat(first.items().stream(), more.items().stream());
         return new Inspect.BufferContent(
-                first.name(), first.fill(), first.capacity(), (limit == 0 ? items : items.limit(limit)).toList());
+                first.name(),
+                first.fill(),
+                first.capacity(),
+                (limit == 0 ? items : items.limit(limit)).toList(),
+                first.itemsInGroups(),
+                first.searched());
     }
 
     private void print(Inspect.Reply reply) {
@@ -104,7 +117,10 @@ final class InspectCommand implements Callable<Integer> {
                         unknown == 0 ? "" : ", and " + unknown + " not known"));
         for (Inspect.BufferContent buffer : listed) {
             Object fill = buffer.fill() == null ? "an unknown number" : buffer.fill();
-            printItems("%s holds %s of %d".formatted(buffer.name(), fill, buffer.capacity()), buffer);
+            String groups = buffer.itemsInGroups() == null
+                    ? ""
+                    : " groups, with " + Output.count(buffer.itemsInGroups(), "item");
+            printItems("%s holds %s of %d%s".formatted(buffer.name(), fill, buffer.capacity(), groups), buffer);
         }
         if (key == null) {
             reply.cells().forEach(cell -> printItems(cell.name() + " holds 1 of 1", cell));
@@ -136,8 +152,12 @@ final class InspectCommand implements Callable<Integer> {
         List<Inspect.Item> items = buffer.items();
         if (key == null) {
             Output.line(heading + (items.isEmpty() ? "." : ", oldest first:"));
+        } else if (!items.isEmpty()) {
+            Output.line(heading + ", and for that key:");
+        } else if (Objects.equals(buffer.searched(), true)) {
+            Output.line(heading + ", and none was found for that key.");
         } else {
-            Output.line(heading + (items.isEmpty() ? ", and none was found for that key." : ", and for that key:"));
+            Output.line(heading + (Objects.equals(buffer.fill(), 0L) ? "." : ", which were not searched."));
         }
         items.forEach(
                 item -> Output.line("  " + Output.oneLine(item.value()) + (item.opaque() ? " (opaque bytes)" : "")));

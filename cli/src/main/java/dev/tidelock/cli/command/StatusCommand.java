@@ -139,9 +139,16 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static String headline(Status.Reply status) {
-        if (!healthy(status)) {
+        long moving = Stream.concat(Stream.of(status.catalog()), status.shards().stream())
+                .filter(Status.ShardStatus::onlyMoving)
+                .count();
+        if (status.unavailable() > 0 || status.underReplicated() > moving) {
             return "Degraded: %s unavailable, %d under-replicated."
-                    .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated());
+                    .formatted(Output.count(status.unavailable(), "shard"), status.underReplicated() - moving);
+        }
+        if (moving > 0) {
+            return "Moving: %s on the way to other servers, and none is short of a copy."
+                    .formatted(Output.count(moving, "shard"));
         }
         if (!status.setAside().isEmpty()) {
             return "Degraded: the shards run, but a copy that was set aside holds what its shard lacks.";
@@ -210,11 +217,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Object[] summary(ConnectorStatus connector) {
-        List<Long> fills = connector.buffers().stream()
-                .map(Status.BufferStatus::fill)
-                .filter(Objects::nonNull)
-                .toList();
-        long buffered = fills.stream().mapToLong(Long::longValue).sum();
+        Long buffered = connector.bufferedItems();
         List<String> servers = connector.fragments().stream()
                 .map(Status.FragmentStatus::server)
                 .filter(Objects::nonNull)
@@ -227,11 +230,17 @@ final class StatusCommand implements Callable<Integer> {
             connector.fragments().stream()
                     .mapToInt(Status.FragmentStatus::count)
                     .sum(),
-            fills.size() == connector.buffers().size()
+            buffered != null && connector.buffers().stream().allMatch(buffer -> buffer.fill() != null)
                     ? buffered
-                    : (buffered == 0 ? "not known" : buffered + " or more"),
+                    : (buffered == null || buffered == 0 ? "not known" : buffered + " or more"),
             Output.some(servers, NAMES_SHOWN)
         };
+    }
+
+    private static @Nullable Object fill(Status.BufferStatus buffer) {
+        return buffer.groups() && buffer.fill() != null && buffer.items() != null
+                ? Output.count(buffer.fill(), "group") + " with " + Output.count(buffer.items(), "item")
+                : buffer.fill();
     }
 
     private static void printParts(ConnectorStatus connector) {
@@ -243,6 +252,6 @@ final class StatusCommand implements Callable<Integer> {
             Output.some(fragment.nodes(), NAMES_SHOWN)
         });
         Output.table("BUFFER,FILL,CAPACITY,FULL", connector.buffers(), buffer ->
-                new Object[] {buffer.name(), buffer.fill(), buffer.capacity(), Output.percent(buffer.fullness())});
+                new Object[] {buffer.name(), fill(buffer), buffer.capacity(), Output.percent(buffer.fullness())});
     }
 }

@@ -365,8 +365,12 @@ final class Census {
     private Status.ShardStatus status(Shard shard) {
         String leader = leader(shard.id()).orElse(null);
         List<String> needs = needs(shard, leader);
+        boolean onlyMoving = shard.moving()
+                && needs.size() == 1
+                && leader != null
+                && shard.copies().size() >= shard.target().size();
         return new Status.ShardStatus(
-                shard.id(), leader, shard.copies(), needs.isEmpty() ? null : String.join("; ", needs));
+                shard.id(), leader, shard.copies(), needs.isEmpty() ? null : String.join("; ", needs), onlyMoving);
     }
 
     private List<String> needs(Shard shard, @Nullable String leader) {
@@ -448,7 +452,8 @@ final class Census {
                         fills.of(layout, buffer),
                         buffer.capacity(),
                         fills.fullness(layout, buffer),
-                        fills.countsGroups(layout, buffer)));
+                        fills.countsGroups(layout, buffer),
+                        fills.items(layout, buffer)));
         List<BufferBacklog> backlogs = fills.backlogs(layout);
         Stream<String> problems = Streams.concat(
                 Stream.ofNullable(asleep.get(layout.id())),
@@ -466,6 +471,7 @@ final class Census {
                 ports,
                 fragments.toList(),
                 buffers.toList(),
+                fills.bufferedItems(layout),
                 backlogs,
                 Subject.connector(deployment.name()).versionIn(catalog),
                 problems.toList());

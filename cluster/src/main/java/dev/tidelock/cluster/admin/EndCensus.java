@@ -113,6 +113,18 @@ final class EndCensus {
         return place == null ? null : fills.of(layout, place);
     }
 
+    /** Null unless it is a join that has answered. */
+    @Nullable
+    Long itemsInGroups(Layout.BufferPlace buffer) {
+        return fills.countsGroups(layout, buffer) ? fills.items(layout, buffer) : null;
+    }
+
+    /** Release 0.5.0 does not say, so only its joins are known to. */
+    boolean hasKeys(String buffer) {
+        EndReport end = get(End.Kind.POP, buffer);
+        return end != null && (end.keyed() == null ? end.groups() : end.keyed().hasKeys());
+    }
+
     /** Null if it is not known, or the end is no buffer's. */
     @Nullable
     Double fullness(String buffer) {

@@ -43,6 +43,24 @@ final class Fills {
         return sidesOf(layout, buffer).anyMatch(Fill::groups);
     }
 
+    /** As {@link #of}, but a join's groups count as their items. */
+    @Nullable
+    Long items(Layout layout, Layout.BufferPlace buffer) {
+        Long fill = of(layout, buffer);
+        return fill == null
+                ? null
+                : sidesOf(layout, buffer).mapToLong(Fill::itemsInGroups).reduce(fill, Math::max);
+    }
+
+    /** What {@code top} and the metrics count too: the items of the buffers that answered, without tokens and dead letters. */
+    long bufferedItems(Layout layout) {
+        return layout.buffers().stream()
+                .filter(buffer -> !buffer.tokensOnly() && !buffer.holdsDeadLetters())
+                .flatMap(buffer -> Stream.ofNullable(items(layout, buffer)))
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     /** From 0 to 1; null if its items are not known. */
     @Nullable
     Double fullness(Layout layout, Layout.BufferPlace buffer) {

@@ -96,12 +96,11 @@ final class Inspector {
     }
 
     private Inspect.Reply inspect(Deployment deployment, int limit, Inspect request, boolean unconfirmed) {
-        boolean asText = request.asText();
         Layout layout = deployment.layout();
         EndCensus ends = ends(layout);
         ItemCensus items = items(layout, ends, limit, request);
         List<Inspect.BufferContent> buffers = layout.buffers().stream()
-                .map(buffer -> content(buffer, ends.fill(buffer.name()), items, asText))
+                .map(buffer -> content(buffer, ends.fill(buffer.name()), ends, items, request))
                 .toList();
         return new Inspect.Reply(
                 deployment.name(),
@@ -109,7 +108,7 @@ final class Inspector {
                         .filter(buffer -> !Layout.BufferPlace.isForDeadLetters(buffer.name()))
                         .toList(),
                 ends.filledCells().stream()
-                        .map(cell -> content(cell, 1L, items, asText))
+                        .map(cell -> content(cell, 1L, ends, items, request))
                         .toList(),
                 deadLetters(buffers.stream()
                         .filter(buffer -> Layout.BufferPlace.isForDeadLetters(buffer.name()))
@@ -237,14 +236,17 @@ final class Inspector {
     }
 
     private static Inspect.BufferContent content(
-            Layout.BufferPlace buffer, @Nullable Long fill, ItemCensus items, boolean asText) {
+            Layout.BufferPlace buffer, @Nullable Long fill, EndCensus ends, ItemCensus items, Inspect request) {
+        boolean searched = ends.hasKeys(buffer.name()) && (items.hasAnswered(buffer) || Objects.equals(fill, 0L));
         return new Inspect.BufferContent(
                 buffer.name(),
                 fill,
                 buffer.capacity(),
                 items.of(buffer).stream()
-                        .map(item -> new Inspect.Item(item.json(asText), item.opaque()))
-                        .toList());
+                        .map(item -> new Inspect.Item(item.json(request.asText()), item.opaque()))
+                        .toList(),
+                ends.itemsInGroups(buffer),
+                request.key() == null ? null : searched);
     }
 
     /** Each fragment that can fail has a buffer of its own for them. */
@@ -263,7 +265,9 @@ final class Inspector {
                         buffers.stream()
                                 .mapToLong(Inspect.BufferContent::capacity)
                                 .sum()),
-                buffers.stream().flatMap(buffer -> buffer.items().stream()).toList());
+                buffers.stream().flatMap(buffer -> buffer.items().stream()).toList(),
+                null,
+                null);
     }
 
     private static Inspect.PortClients clients(EndReport end) {

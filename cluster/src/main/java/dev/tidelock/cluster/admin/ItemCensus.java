@@ -83,6 +83,10 @@ final class ItemCensus {
         return items.getOrDefault(buffer, List.of());
     }
 
+    boolean hasAnswered(Layout.BufferPlace buffer) {
+        return items.containsKey(buffer);
+    }
+
     /** Null unless a search for a key has more to read. */
     Inspect.@Nullable Rest next() {
         return unfinished.isEmpty() ? null : new Inspect.Rest(Long.toString(layout.id()), unfinished);

@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.Locale;
@@ -8,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A buffer whose items wait, or whose writers are held back. {@code status}, {@code top} and {@code why} list them alike.
  *
- * @param oldestMs how long its first item has been there
+ * @param groups that those items are in; null unless it is a join
+ * @param oldestMs how long its first item has been ready to leave
  * @param growthPerSecond in items, over the last few seconds; null until its leader has measured that
  * @param limit the one that holds its writers back, if any does
  */
 public record BufferBacklog(
         String buffer,
         long items,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long groups,
         long bytes,
         long oldestMs,
         @Nullable Double growthPerSecond,

@@ -46,8 +46,24 @@ public record Inspect(
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Rest next) {}
 
-    /** A buffer and its oldest items. {@code fill} is null if a shard that may hold some did not answer. */
-    public record BufferContent(String name, @Nullable Long fill, int capacity, List<Item> items) {}
+    /**
+     * A buffer and its oldest items.
+     *
+     * @param fill null if a shard that may hold some did not answer
+     * @param itemsInGroups null unless it is a join, whose {@code fill} counts groups
+     * @param searched null unless a key was asked for. Only joins and jobs with keys are searched, and only while the reply has room.
+     */
+    public record BufferContent(
+            String name,
+            @Nullable Long fill,
+            int capacity,
+            List<Item> items,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long itemsInGroups,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean searched) {}
 
     /** {@code value} is JSON text, and is written as it stands. Opaque bytes are {@code {"base64": "…"}}. */
     public record Item(

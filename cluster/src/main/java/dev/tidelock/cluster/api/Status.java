@@ -102,17 +102,20 @@ public record Status(
      *
      * @param copies server ids, the preferred leader first
      * @param waitingFor in words; null if the shard has a leader and every copy has caught up
+     * @param onlyMoving whether it has a leader and all its copies, and waits for nothing but its move to other servers
      */
     public record ShardStatus(
             int id,
             @Nullable String leader,
             List<String> copies,
-            @Nullable String waitingFor) {}
+            @Nullable String waitingFor,
+            boolean onlyMoving) {}
 
     /**
      * One connector.
      *
      * @param state "running", "installing", "changing" or "stopping"
+     * @param bufferedItems in the buffers that answered, without dead letters and the connector's own tokens; null from release 0.5.0
      * @param problems what an operator should mend, in words
      */
     public record ConnectorStatus(
@@ -121,6 +124,7 @@ public record Status(
             List<Port> ports,
             List<FragmentStatus> fragments,
             List<BufferStatus> buffers,
+            @Nullable Long bufferedItems,
             List<BufferBacklog> backlogs,
             String ifVersion,
             List<String> problems) {}
@@ -141,11 +145,13 @@ public record Status(
      *
      * @param fill its items, or with {@code groups} the groups of a join
      * @param fullness from 0 to 1: the greater of the shares of its places and of its bytes that are in use
+     * @param items as {@code fill}, but each group counts as its items
      */
     public record BufferStatus(
             String name,
             @Nullable Long fill,
             int capacity,
             @Nullable Double fullness,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean groups) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean groups,
+            @Nullable Long items) {}
 }

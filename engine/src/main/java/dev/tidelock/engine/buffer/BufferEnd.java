@@ -656,7 +656,7 @@ public final class BufferEnd extends OwnEnd {
         needMet();
         if (coupling != null) {
             reasonsBeforeLastUse = pastBlockers();
-            coupling.used(use.stepId());
+            coupling.used(use.stepId(), use.value());
         } else {
             tellOtherEnd(1);
         }

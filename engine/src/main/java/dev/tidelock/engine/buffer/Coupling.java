@@ -2,6 +2,7 @@ package dev.tidelock.engine.buffer;
 
 import dev.tidelock.model.Value;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a keyed buffer says of one of the {@link BufferEnd}s that steps use. That end's queue is only a part of what the buffer holds. */
 public interface Coupling {
@@ -43,7 +44,7 @@ public interface Coupling {
     /** Undecided rounds hold a place for that item so many times more, or fewer. */
     void expect(Value item, int change);
 
-    void used(long stepId);
+    void used(long stepId, @Nullable Value item);
 
     void holdsChanged();
 }

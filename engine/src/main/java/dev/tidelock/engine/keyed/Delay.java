@@ -18,6 +18,9 @@ final class Delay implements Kind {
     /** Items that come sooner after a mark wait for the next, which makes them at most this late. */
     private static final long BETWEEN_MARKS_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** An item that enters the outlet so long after it was due keeps that date. */
+    private static final long BACKDATED_MILLIS = 1000;
+
     private static final int OUTPUT = 1;
 
     private record Mark(long limit, long timeNanos) {
@@ -125,6 +128,10 @@ final class Delay implements Kind {
                     next++) {
                 inlet.recall(next);
                 outlet.add(item);
+            }
+            long overdueMillis = TimeUnit.NANOSECONDS.toMillis(table.nowNanos() - endNanos);
+            if (overdueMillis > BACKDATED_MILLIS && outlet.items.stampedEnd() < outlet.items.end()) {
+                outlet.backdate(overdueMillis);
             }
             if (next < mark.limit()) {
                 break;

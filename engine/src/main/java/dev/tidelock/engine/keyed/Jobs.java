@@ -288,6 +288,7 @@ final class Jobs implements Kind {
                 readAhead(leased.stream().takeWhile(job -> leaseEndNanos(job) <= table.nowNanos()));
                 break;
             }
+            table.expiredLeases++;
             if (table.isSliceOver()) {
                 return AT_ONCE;
             }
@@ -316,6 +317,12 @@ final class Jobs implements Kind {
                 - leavingBy(OUT).size()
                 - leavingBy(FAILED).size()
                 - (table.cursor - inlet.items.start());
+    }
+
+    /** Results that it cannot settle, and jobs that it has yet to look at. One that it has passed over waits for its key. */
+    @Override
+    public long hiddenAgeMillis() {
+        return Math.max(results.ageMillis(), table.cursor < inlet.items.end() ? inlet.ageMillis() : 0);
     }
 
     @Override
@@ -790,6 +797,7 @@ final class Jobs implements Kind {
             List<Value> errors = new ArrayList<>(items.subList(1, keptItems));
             errors.add(error);
             finish(job, FAILED, output(items.getFirst()).text(",\"errors\":").list(errors));
+            table.failedJobs++;
         }
         return items != null;
     }

@@ -137,6 +137,7 @@ final class Join implements Kind {
     private final List<Queue> inlets;
     private final Outlet out;
     private final Outlet late;
+    private final LateItems lateItems;
 
     /** A search on another thread may look into it. */
     private final Map<String, Line> lines = new ConcurrentHashMap<>();
@@ -162,6 +163,7 @@ final class Join implements Kind {
         inlets = List.copyOf(table.queues.subList(0, definition.inputs()));
         out = new Outlet("out", table.queues.get(inlets.size()), new ArrayDeque<>(0));
         late = new Outlet("late", table.queues.get(inlets.size() + 1), new ArrayDeque<>(0));
+        lateItems = new LateItems(table, late.queue);
         table.store.rows().stream().filter(row -> !isClosed(row)).forEach(row -> {
             Line line = open(row.id, row.key);
             for (int item = 0; item < row.itemCount(); item++) {
@@ -192,7 +194,10 @@ final class Join implements Kind {
     }
 
     @Override
-    public void used(int end, long stepId) {
+    public void used(int end, long stepId, @Nullable Value item) {
+        if (item != null && table.queues.get(end).equals(late.queue)) {
+            lateItems.count(item, -1);
+        }
         if (end < inlets.size()) {
             int place = arrivals.size();
             while (place > 0
@@ -236,6 +241,7 @@ final class Join implements Kind {
             inlets.get(input).dropBefore(next[input]);
         }
         countGroups();
+        lateItems.save();
     }
 
     @Override
@@ -243,7 +249,9 @@ final class Join implements Kind {
         long dueNanos = Math.min(release(out), release(late));
         // An item that was let in as a partner must find its group.
         awaitsRounds = isCrowded() && freePlaces() < 0;
-        return awaitsRounds || !arrivals.isEmpty() ? dueNanos : Math.min(dueNanos, expire());
+        dueNanos = awaitsRounds || !arrivals.isEmpty() ? dueNanos : Math.min(dueNanos, expire());
+        lateItems.save();
+        return dueNanos;
     }
 
     private long expire() {
@@ -256,6 +264,7 @@ final class Join implements Kind {
                     return deadlineNanos;
                 }
                 close(oldest, oldest.marks(), List.of(), late);
+                table.lateGroups++;
             }
             oldestOpen = oldest.id + 1;
             if (table.isSliceOver()) {
@@ -477,7 +486,11 @@ final class Join implements Kind {
 
     private void leave(TableRow row, long[] inputs, Iterable<Value> items, Outlet outlet) {
         table.recall(row);
-        outlet.queue.add(table.render(text(row.key, inputs, items)));
+        Value group = table.render(text(row.key, inputs, items));
+        outlet.queue.add(group);
+        if (outlet.equals(late)) {
+            lateItems.count(group, 1);
+        }
         table.drop(row.id);
     }
 

@@ -180,11 +180,13 @@ public final class KeyedBuffer extends Region {
         return table.isFull() ? 1 : Math.min(1, (double) store.held() / store.buffer.capacity());
     }
 
-    /** For its first output to report. Only items at its inputs and outputs have an age: the others wait by design. */
+    /** For its first output to report. Only what is ready to leave has an age. */
     public PartReport.@Nullable Delay delay(BufferEnd firstOutput) {
         return firstOutput.delay(
                 store.held(),
-                hiddenEnds.stream().mapToLong(BufferEnd::oldestAgeMillis).max().orElse(0),
+                table.queues.subList(store.inputs(), table.queues.size() - 1).stream()
+                        .mapToLong(Queue::ageMillis)
+                        .reduce(kind.hiddenAgeMillis(), Math::max),
                 table.isFull() || hiddenEnds.stream().anyMatch(BufferEnd::isHeldBack));
     }
 
@@ -202,6 +204,11 @@ public final class KeyedBuffer extends Region {
                 .filter(count -> count.getValue() > 0)
                 .map(count -> count.getValue() + " " + count.getKey())
                 .collect(Collectors.joining(", ", "", table.isFull() ? "; it has no memory for more" : ""));
+    }
+
+    public PartReport.Keyed report() {
+        return new PartReport.Keyed(
+                !store.definition.key().isEmpty(), table.failedJobs, table.expiredLeases, table.lateGroups);
     }
 
     public boolean holdsGroups() {
@@ -452,8 +459,8 @@ public final class KeyedBuffer extends Region {
         }
 
         @Override
-        public void used(long stepId) {
-            kind.used(end, stepId);
+        public void used(long stepId, @Nullable Value item) {
+            kind.used(end, stepId, item);
             noteWork();
         }
 

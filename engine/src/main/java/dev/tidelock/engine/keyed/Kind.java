@@ -38,8 +38,8 @@ interface Kind {
     /** {@link Table#dueNanos} has changed. It must write nothing here. */
     default void reorderWaits() {}
 
-    /** A step has used that end. It must write nothing here. */
-    default void used(int end, long stepId) {}
+    /** A step has used that end, with that item if this leader knows it. It must write nothing here. */
+    default void used(int end, long stepId, @Nullable Value item) {}
 
     /** See {@link KeyedBuffer#noteTake}. It must write nothing here. */
     default void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {}
@@ -108,6 +108,11 @@ interface Kind {
 
     default boolean isStale(int end) {
         return false;
+    }
+
+    /** How long something has waited inside for a reader, if that is longer than its outlets show. What waits by design has no age. */
+    default long hiddenAgeMillis() {
+        return 0;
     }
 
     /** Adds what it holds: all of it, or that of one key. */

@@ -80,6 +80,15 @@ final class Queue {
         return outer.region.part.backlog.fillsDisk(items);
     }
 
+    long ageMillis() {
+        return inner.oldestAgeMillis();
+    }
+
+    /** Its items that have no date yet count as having come so long ago. */
+    void backdate(long ageMillis) {
+        write(new Effect.Stamp(outer.store.index(), 0, outer.region.context.epochMillis() - ageMillis));
+    }
+
     boolean awaitsSealing() {
         return inner.awaitsSealing();
     }

@@ -30,6 +30,11 @@ final class Table {
 
     final RowPager pager;
 
+    // Since the term began.
+    long failedJobs;
+    long expiredLeases;
+    long lateGroups;
+
     private final int face;
 
     /**

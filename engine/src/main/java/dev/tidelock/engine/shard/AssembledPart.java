@@ -8,6 +8,7 @@ import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.engine.buffer.BufferEnd;
 import dev.tidelock.engine.buffer.Buffers;
+import dev.tidelock.engine.buffer.Pools;
 import dev.tidelock.engine.deploy.Stocks;
 import dev.tidelock.engine.end.CellEnd;
 import dev.tidelock.engine.end.LiveEnd;
@@ -64,6 +65,7 @@ final class AssembledPart {
     private final Buffers buffers;
     private final Set<Integer> gone = new HashSet<>(0);
     private @Nullable WorkTrails trails;
+    private @Nullable Pools pools;
 
     AssembledPart(LivePart live, PartMemory partMemory, boolean halted) {
         this.live = live;
@@ -322,6 +324,13 @@ final class AssembledPart {
 
     private Stream<AssembledRegion> cutRegions() {
         return regions.values().stream().filter(Region::isCut);
+    }
+
+    Pools pools() {
+        if (pools == null) {
+            pools = new Pools(store.part());
+        }
+        return pools;
     }
 
     private WorkTrails trails() {

@@ -111,7 +111,7 @@ final class Inspection {
                 end.store.keyed() == null || end.store.isBehindFace() ? null : part.keyed(end.definition.name());
         if (keyed != null) {
             waiting = keyed.store.held();
-            heldBytes = keyed.store.bytes();
+            heldBytes = keyed.store.itemBytes();
             fullness = keyed.fullness();
         } else if (end.store.isBehindFace()) {
             waiting = 0;
@@ -136,14 +136,21 @@ final class Inspection {
                         ? (keyed == null ? buffered.storageLimit() : keyed.storageLimit())
                         : null,
                 end instanceof BufferEnd buffered && !end.store.isBehindFace()
-                        ? (keyed == null ? buffered.delay() : keyed.delay(buffered))
+                        ? (keyed == null ? backlog(part, buffered) : keyed.delay(buffered))
                         : null,
                 nextItem,
                 clients,
                 end instanceof PortEnd port ? port.whyClosedToNewClients() : null,
                 keyed == null ? null : keyed.summary(),
                 keyed != null && keyed.holdsGroups(),
-                keyed == null ? waiting : keyed.store.heldItems());
+                keyed == null ? waiting : keyed.store.heldItems(),
+                keyed == null ? null : keyed.report());
+    }
+
+    /** Resources that wait to be booked are there to stay, so they count only at a limit other than their places. */
+    private static PartReport.@Nullable Delay backlog(AssembledPart part, BufferEnd end) {
+        PartReport.Delay delay = end.delay();
+        return delay == null || (!delay.heldBack() && part.pools().contains(end)) ? null : delay;
     }
 
     private static Explanation.Cause cause(int shard, Inquiry.Finding finding) {

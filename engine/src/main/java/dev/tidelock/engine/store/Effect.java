@@ -331,6 +331,9 @@ public sealed interface Effect {
     /** A take that confirms its retries has come for the work of this jobs. Only from level 3 on. */
     record ConfirmingTakes(int end) implements OnTable {}
 
+    /** The groups that wait at this join's {@code late} have so many items besides their first. Only from level 3 on. */
+    record LateItems(int end, long further) implements OnTable {}
+
     /** The items below {@code index} have gone on: to the other half of a split buffer, or within a keyed one. */
     record Delivered(int end, long index) implements Effect {}
 

@@ -86,6 +86,7 @@ public final class Format {
     static final int AWAIT_WITH_OPTIONS = 90;
     static final int SAVE_FOR_SUCCESSOR = 91;
     static final int CONFIRMING_TAKES = 95;
+    static final int LATE_ITEMS = 96;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

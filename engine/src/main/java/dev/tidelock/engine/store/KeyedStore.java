@@ -65,6 +65,7 @@ public final class KeyedStore {
     private Effect.Tally tally;
     private ImmutableSortedMap<Long, Long> arrearsNanos = ImmutableSortedMap.of();
     private boolean hasConfirmingTakes;
+    private long furtherLateItems;
     private long rowHeapBytes;
     private long bareRowBytes;
     private long heapItemBytes;
@@ -109,6 +110,11 @@ public final class KeyedStore {
         return hasConfirmingTakes;
     }
 
+    /** See {@link Effect.LateItems}. */
+    public long furtherLateItems() {
+        return furtherLateItems;
+    }
+
     /** Whether it has just got its table from the other, which is in another deployment of its connector. */
     boolean isHeirOf(KeyedStore other) {
         return tally.timeNanos() == other.tally.timeNanos()
@@ -144,9 +150,16 @@ public final class KeyedStore {
         return held;
     }
 
-    /** As {@link #held}, but the items of a join's rows count singly. */
+    /** As {@link #held}, but each of a join's groups counts as its items. */
     public long heldItems() {
-        return definition instanceof Primitive.Join ? held() - rows.size() + rowItems : held();
+        return definition instanceof Primitive.Join
+                ? held() - rows.size() + rowItems + face().items().size() * (inputs - 1) + furtherLateItems
+                : held();
+    }
+
+    /** As {@link #bytes}, without what it keeps for its own purposes. */
+    public long itemBytes() {
+        return heapItemBytes + sum(this::liveBytes);
     }
 
     /** Of the values in it, on disk or not. */
@@ -228,6 +241,9 @@ public final class KeyedStore {
         if (hasConfirmingTakes) {
             out.accept(new Effect.ConfirmingTakes(face));
         }
+        if (furtherLateItems > 0) {
+            out.accept(new Effect.LateItems(face, furtherLateItems));
+        }
         out.accept(new Effect.Tally(face, tally.timeNanos(), tally.surplus(), tally.cursor()));
         if (out instanceof StoreCopy copy) {
             KeyedStore target = requireNonNull(copy.target().end(face).keyed);
@@ -243,6 +259,7 @@ public final class KeyedStore {
         switch (effect) {
             case Effect.Tally next -> tally = next;
             case Effect.ConfirmingTakes _ -> hasConfirmingTakes = true;
+            case Effect.LateItems late -> furtherLateItems = late.further();
             case Effect.Arrears arrears -> arrearsNanos = arrears.nanos();
             case Effect.Row(int _, TableRow row, int kept) -> put(kept == 0 ? row : row.after(rows.get(row.id), kept));
             case Effect.PageOut page ->
@@ -263,6 +280,7 @@ public final class KeyedStore {
                 heapItemBytes = 0;
                 pagedBytes = 0;
                 rowItems = 0;
+                furtherLateItems = 0;
                 tally = new Effect.Tally(all.end(), tally.timeNanos(), 0, tally.cursor());
             }
         }

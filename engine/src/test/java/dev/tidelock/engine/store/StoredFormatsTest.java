@@ -129,6 +129,7 @@ class StoredFormatsTest {
                                 new Effect.SaveForSuccessor(List.of("out")),
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingTakes(1),
+                                new Effect.LateItems(1, 5),
                                 new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
                                 new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
                 .toList();

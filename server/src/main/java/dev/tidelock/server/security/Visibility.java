@@ -114,7 +114,8 @@ public record Visibility(Grants grants) {
     }
 
     private static Status.ShardStatus withoutText(Status.ShardStatus shard) {
-        return new Status.ShardStatus(shard.id(), shard.leader(), shard.copies(), withheld(shard.waitingFor()));
+        return new Status.ShardStatus(
+                shard.id(), shard.leader(), shard.copies(), withheld(shard.waitingFor()), shard.onlyMoving());
     }
 
     private static Status.ServerStatus withoutText(Status.ServerStatus server) {

@@ -14,7 +14,7 @@ class VisibilityTest {
 
     @Test
     void aTenantSeesThatTheClusterIsUnwellButNoWordsOfIt() {
-        var shard = new Status.ShardStatus(1, null, List.of("s1"), "`recover`, since secret is out of step");
+        var shard = new Status.ShardStatus(1, null, List.of("s1"), "`recover`, since secret is out of step", false);
         var certificate = new Status.Certificate("2037", "cannot read /secret");
         var bugs = new Status.BugsMet(1, "Could not change secret");
         var server =

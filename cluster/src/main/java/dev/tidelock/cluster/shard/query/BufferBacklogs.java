@@ -6,6 +6,7 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.engine.PartReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,7 +30,13 @@ public final class BufferBacklogs {
             case null -> delay.heldBack() ? BufferBacklog.Limit.MEMORY : null;
         };
         return new BufferBacklog(
-                end.name(), end.waiting(), end.heldBytes(), delay.oldestMillis(), delay.growthPerSecond(), limit);
+                end.name(),
+                end.items(),
+                end.groups() ? end.waiting() : null,
+                end.heldBytes(),
+                delay.oldestMillis(),
+                delay.growthPerSecond(),
+                limit);
     }
 
     public static List<BufferBacklog> ofEnds(Layout layout, Stream<PartReport.EndReport> ends) {
@@ -53,11 +60,12 @@ public final class BufferBacklogs {
     }
 
     private static BufferBacklog within(int places, BufferBacklog backlog) {
-        return backlog.items() < places
+        return Objects.requireNonNullElse(backlog.groups(), backlog.items()) < places
                 ? backlog
                 : new BufferBacklog(
                         backlog.buffer(),
-                        places,
+                        backlog.groups() == null ? places : backlog.items(),
+                        backlog.groups(),
                         backlog.bytes(),
                         backlog.oldestMs(),
                         backlog.growthPerSecond(),
@@ -68,6 +76,7 @@ public final class BufferBacklogs {
         return new BufferBacklog(
                 one.buffer(),
                 one.items() + other.items(),
+                null,
                 one.bytes() + other.bytes(),
                 Math.max(one.oldestMs(), other.oldestMs()),
                 one.growthPerSecond() == null || other.growthPerSecond() == null

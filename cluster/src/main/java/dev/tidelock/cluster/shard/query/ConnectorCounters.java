@@ -8,17 +8,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Each connector's traffic at this server, for {@link Gauges}. A part counts afresh in each term and after each move, and these
  * totals never fall.
  */
 final class ConnectorCounters {
-    record Counts(long steps, long puts, long takes) {
-        private static final Counts NONE = new Counts(0, 0, 0);
+    /** @param keyed whether the connector has a keyed buffer here, so that the last three apply */
+    record Counts(
+            long steps, long puts, long takes, boolean keyed, long failedJobs, long expiredLeases, long lateGroups) {
+        private static final Counts NONE = new Counts(0, 0, 0, false, 0, 0, 0);
 
         private static Counts of(PartReport part) {
-            return new Counts(part.steps(), flowed(part, End.Kind.PUT), flowed(part, End.Kind.TAKE));
+            List<PartReport.Keyed> keyed = part.ends().stream()
+                    .flatMap(end -> Stream.ofNullable(end.keyed()))
+                    .toList();
+            return new Counts(
+                    part.steps(),
+                    flowed(part, End.Kind.PUT),
+                    flowed(part, End.Kind.TAKE),
+                    !keyed.isEmpty(),
+                    keyed.stream().mapToLong(PartReport.Keyed::failedJobs).sum(),
+                    keyed.stream().mapToLong(PartReport.Keyed::expiredLeases).sum(),
+                    keyed.stream().mapToLong(PartReport.Keyed::lateGroups).sum());
         }
 
         private static long flowed(PartReport part, End.Kind kind) {
@@ -29,12 +43,23 @@ final class ConnectorCounters {
         }
 
         private Counts plus(Counts more) {
-            return new Counts(steps + more.steps, puts + more.puts, takes + more.takes);
+            return with(more, Long::sum);
+        }
+
+        private Counts with(Counts other, LongBinaryOperator combine) {
+            return new Counts(
+                    combine.applyAsLong(steps, other.steps),
+                    combine.applyAsLong(puts, other.puts),
+                    combine.applyAsLong(takes, other.takes),
+                    keyed || other.keyed,
+                    combine.applyAsLong(failedJobs, other.failedJobs),
+                    combine.applyAsLong(expiredLeases, other.expiredLeases),
+                    combine.applyAsLong(lateGroups, other.lateGroups));
         }
 
         private Counts since(Counts earlier) {
-            boolean afresh = steps < earlier.steps || puts < earlier.puts || takes < earlier.takes;
-            return afresh ? this : new Counts(steps - earlier.steps, puts - earlier.puts, takes - earlier.takes);
+            boolean afresh = !with(earlier, Math::max).equals(this);
+            return afresh ? this : with(earlier, Math::subtractExact);
         }
     }
 

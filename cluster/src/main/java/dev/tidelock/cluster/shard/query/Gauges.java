@@ -39,6 +39,7 @@ public final class Gauges {
             "negotiated_steps", "Those of the steps that needed the votes of other shards",
             "runs", "Runs of like steps that were logged as one",
             "steps_in_runs", "Steps in those runs, which cost less than single ones",
+            "uncounted_retries", "Retries of jobs whose leases ran out before a worker confirmed them",
             "refusals", "Puts and takes that were refused here",
             "rounds", "Batches of steps that were put to other shards' votes",
             "short_prefixes", "Rounds of which a shard could do only the first steps",
@@ -182,6 +183,15 @@ public final class Gauges {
         all.add(new Reading("connector_steps", "Steps decided here", true, labels, (double) counts.steps()));
         all.add(new Reading("connector_puts", "Puts that steps took here", true, labels, (double) counts.puts()));
         all.add(new Reading("connector_takes", "Takes that steps served here", true, labels, (double) counts.takes()));
+        if (counts.keyed()) {
+            all.add(new Reading(
+                    "failed_jobs", "Jobs that used up their tries here", true, labels, (double) counts.failedJobs()));
+            all.add(new Reading(
+                    "expired_leases", "Leases that ran out here, counted as tries or not", true, labels, (double)
+                            counts.expiredLeases()));
+            all.add(new Reading(
+                    "late_groups", "Groups that a join gave up on here", true, labels, (double) counts.lateGroups()));
+        }
     }
 
     private void addHoldings(List<Reading> all, String name) {
@@ -249,7 +259,7 @@ public final class Gauges {
         all.add(gauge("backlog_bytes", "Bytes of a backlog's items", labels, backlog.bytes()));
         all.add(gauge(
                 "backlog_age_seconds",
-                "How long a backlog's oldest item has waited",
+                "How long a backlog's oldest item has been ready to leave",
                 labels,
                 backlog.oldestMs() / 1000));
         if (backlog.growthPerSecond() != null) {

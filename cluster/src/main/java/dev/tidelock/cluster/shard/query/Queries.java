@@ -131,7 +131,9 @@ public final class Queries {
     /**
      * The items in a whole buffer, or in one half of a split one.
      *
+     * @param items or, with {@code groups}, the groups of a join
      * @param nextItem as in {@link PartReport.EndReport}
+     * @param itemsInGroups 0 from release 0.5.0
      */
     public record Fill(
             long deployment,
@@ -141,7 +143,8 @@ public final class Queries {
             double fullness,
             @Nullable BufferBacklog backlog,
             @Nullable Long nextItem,
-            boolean groups) {
+            boolean groups,
+            long itemsInGroups) {
         /** The fills that a part's ends report. */
         public static Stream<Fill> of(long deployment, List<PartReport.EndReport> ends) {
             return ends.stream()
@@ -154,7 +157,8 @@ public final class Queries {
                             end.fullness(),
                             BufferBacklogs.side(end),
                             end.nextItem(),
-                            end.groups()));
+                            end.groups(),
+                            end.groups() ? end.items() : 0));
         }
     }
 
