@@ -43,7 +43,7 @@ describe("what the console says", { timeout: 600_000 }, () => {
    * @param {import("playwright-core").Page} page
    * @param {string} connector
    */
-  async function itemsOf(page, connector, units = "items") {
+  async function itemsOf(page, connector) {
     await page.route("**/v1/**status", async (route) => {
       /** @type {Status} */
       const status = await (await route.fetch()).json();
@@ -51,7 +51,7 @@ describe("what the console says", { timeout: 600_000 }, () => {
       await route.fulfill({ json: { ...status, connectors } });
     });
     await page.reload();
-    const hasText = new RegExp(`^\\d+\\s*${units} in buffers$`);
+    const hasText = /^\d+\s*items in buffers$/;
     const text = await page.locator(".tiles > *", { hasText }).innerText();
     await page.unrouteAll({ behavior: "ignoreErrors" });
     return Number.parseInt(text, 10);
@@ -188,12 +188,12 @@ describe("what the console says", { timeout: 600_000 }, () => {
     });
   });
 
-  it("does not call a join's groups items", async () => {
+  it("counts a join's items, and not its groups", async () => {
     const treo = 'import reo.join; both(a, b, out, late) { join<"value.id", "1h", 9>(a, b, out, late) }';
     await cluster.deploy("both", treo);
     for (const port of ["both/a", "both/b"]) await cluster.post("put", { port, client: "w", seq: 1, value: { id: 1 } });
     await visit(browser, cluster.url, async (page) => {
-      assert.equal(await itemsOf(page, "both", "items and groups"), 1);
+      assert.equal(await itemsOf(page, "both"), 2);
     });
   });
 

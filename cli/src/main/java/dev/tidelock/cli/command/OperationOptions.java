@@ -43,6 +43,9 @@ final class OperationOptions {
             description = "With --client: a saved request waits on if the connection closes or this command is killed.")
     boolean stay;
 
+    /** Only {@code take} has that option. */
+    boolean confirm;
+
     @Mixin
     ClusterOption cluster;
 
@@ -65,9 +68,9 @@ final class OperationOptions {
         return open(options, session -> connection.writer(port, session), session -> connection.reader(port, session));
     }
 
-    PortReader reader(Tidelock connection, String port, boolean confirms) {
+    PortReader reader(Tidelock connection, String port) {
         return open(
-                confirms ? session().confirming() : session(),
+                confirm ? session().confirming() : session(),
                 session -> connection.reader(port, session),
                 session -> connection.writer(port, session));
     }
@@ -141,6 +144,9 @@ final class OperationOptions {
     String repeat(PortSession session, long repeatedSeq, String... command) {
         List<String> words = new ArrayList<>(List.of(command));
         words.addAll(List.of("--client", session.client(), "--seq", Long.toString(repeatedSeq)));
+        if (confirm) {
+            words.add("--confirm");
+        }
         return cluster.commandLine(words);
     }
 }

@@ -55,7 +55,8 @@ final class TakeCommand implements Callable<Integer> {
         }
         long items = follow ? TakeStream.ENDLESS : count;
         try (Tidelock cluster = options.connect()) {
-            PortReader reader = options.reader(cluster, port, confirm);
+            options.confirm = confirm;
+            PortReader reader = options.reader(cluster, port);
             try (Events events = new Events(cluster, reader)) {
                 options.requireRoom(reader, count);
                 return new TakeStream(reader, events, options, items, false, options.seq != null).run();

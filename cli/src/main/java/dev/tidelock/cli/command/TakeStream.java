@@ -280,6 +280,9 @@ final class TakeStream {
                     options.client == null ? List.of("--erase") : writtenItems == null ? List.of("--keep") : List.of());
             return options.cluster.commandLine(words);
         }
+        if (options.confirm) {
+            words.add("--confirm");
+        }
         long takes = items;
         if (options.seq != null) {
             words.addAll(List.of("--seq", Long.toString(firstLeftSeq)));

@@ -13,6 +13,8 @@ import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.slow.Symptom;
 import java.util.HashMap;
+import dev.tidelock.cluster.catalog.Catalog;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,23 @@ class CensusTest {
 
         assertThat(RecoveryPlan.isNeeded(SHARD, census)).isTrue();
         assertThat(RecoveryPlan.of(SHARD, census, "s3").kept()).containsExactly("s3", "s0", "s1");
+    }
+
+    @Test
+    void aMovingShardIsShortOfNoCopyWhileItsOldOnesAnswer() {
+        Catalog moving = Catalogs.edited(Catalogs.crowd(4), edit -> {
+            edit.put(Shard.of(Shard.CATALOG, "a", false, "s0", OLD));
+            edit.put(SHARD.movingTo(OLD));
+        });
+        var surveys = new HashMap<>(Map.of("s0", survey(true, NEW, 1), "s1", survey(false, NEW, 1)));
+        assertThat(new Census(moving, surveys).status("s0", NO_CONNECTORS, false).shards())
+                .extracting(Status.ShardStatus::onlyMoving)
+                .containsExactly(false);
+        surveys.put("s3", survey(false, NEW, 1));
+
+        assertThat(new Census(moving, surveys).status("s0", NO_CONNECTORS, false).shards())
+                .extracting(Status.ShardStatus::onlyMoving)
+                .containsExactly(true);
     }
 
     @Test

@@ -474,6 +474,11 @@ public final class BufferEnd extends OwnEnd {
         return watch == null || items.size() == 0 ? 0 : watch.ageMillis();
     }
 
+    /** Its items that have no date yet count as having come so long ago. */
+    public void backdate(long ageMillis) {
+        region.part.write(new Effect.Stamp(store.index(), 0, region.context.epochMillis() - ageMillis));
+    }
+
     /** Null unless items leave the shard by this end, and it is held back, or has several places and is full or slow. */
     public PartReport.@Nullable Delay delay() {
         if (kind() == End.Kind.PUSH && !isSplit()) {

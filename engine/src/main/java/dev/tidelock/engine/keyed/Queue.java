@@ -84,9 +84,8 @@ final class Queue {
         return inner.oldestAgeMillis();
     }
 
-    /** Its items that have no date yet count as having come so long ago. */
     void backdate(long ageMillis) {
-        write(new Effect.Stamp(outer.store.index(), 0, outer.region.context.epochMillis() - ageMillis));
+        inner.backdate(ageMillis);
     }
 
     boolean awaitsSealing() {

@@ -122,6 +122,11 @@ final class ForwardedRequest {
                     "'stay' needs all servers on release 0.6.0, and then `tidelock upgrade --finish`"));
             return;
         }
+        ApiException tooEarly = ports.refusalOfConfirm(leaderRequest.client());
+        if (tooEarly != null) {
+            failed(tooEarly);
+            return;
+        }
         Server leader = ports.leader(route.shard());
         if (leader == null) {
             obstacle = "shard " + route.shard() + ", which runs the port, has no leader that this server can reach"

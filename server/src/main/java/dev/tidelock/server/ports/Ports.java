@@ -26,6 +26,8 @@ public final class Ports {
     /** This server may be the one that is cut off, so in the end a client must try another. */
     private static final long LONGEST_HOLD_MILLIS = 1000;
 
+    private static final int CONFIRM_LEVEL = 3;
+
     final ClosedPortNotices closedPortNotices = new ClosedPortNotices();
 
     private final Hearing hearing = new Hearing();
@@ -158,6 +160,15 @@ public final class Ports {
         Runnable withdraw = leaderWatch.onLeader(shard, leader == null ? null : leader.id(), () -> held.complete(null));
         return Time.completeOnTimeout(held, Duration.ofMillis(LONGEST_HOLD_MILLIS))
                 .thenRun(withdraw);
+    }
+
+    /** Null unless a client that confirms would be misled. A library's worker always says so, and works at any level. */
+    @Nullable
+    ApiException refusalOfConfirm(PortClient client) {
+        return client.open().getConfirm() && !client.open().getEphemeral() && level() < CONFIRM_LEVEL
+                ? Failure.BAD_REQUEST.because(
+                        "'confirm' needs all servers on release 0.6.0, and then `tidelock upgrade --finish`")
+                : null;
     }
 
     public Hearing hearing() {

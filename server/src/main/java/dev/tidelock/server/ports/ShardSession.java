@@ -104,6 +104,11 @@ public final class ShardSession {
     // A task that the shard does not take needs no handling anywhere here: the term has ended, and onEnd says so.
     void open(Opening.Kind kind) {
         stream = kind.isStream();
+        ApiException tooEarly = stream ? ports.refusalOfConfirm(client) : null;
+        if (tooEarly != null) {
+            thread.execute(() -> deliver(lastResponse(tooEarly)));
+            return;
+        }
         if (stream && Handshake.isOfOtherCluster(client.open(), ports.clusterId())) {
             thread.execute(() -> deliver(lastResponse(Handshake.otherCluster())));
             return;

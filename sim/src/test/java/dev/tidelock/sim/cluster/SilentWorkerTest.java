@@ -116,6 +116,46 @@ class SilentWorkerTest {
     }
 
     @Test
+    void aSavedTakeStillConfirmsUnderTheNextLeader() throws IOException {
+        Lockstep cluster = new Way("lossy(w, work) syncdrain(w, work)", "work=0").deploy();
+        confirming(cluster, "silent").takeAll(6);
+        cluster.run(50);
+        cluster.restart(0);
+        putJob(cluster, 7000);
+
+        assertThat(failures(cluster)).isEmpty();
+    }
+
+    @Test
+    void atLevelTwoEveryAttemptCountsOnDelivery() {
+        Lockstep cluster = DIRECT.deploy();
+        cluster.elect(0);
+        cluster.host(0).machine.level = 2;
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(6);
+        putJob(cluster, 5000);
+
+        assertThat(attempts(worker)).containsExactly(1, 2, 3);
+        assertThat(ticket(worker)).matches("\\d+-[0-7].*");
+    }
+
+    @Test
+    void aMoveKeepsWhatIsKnownOfARetry() {
+        Lockstep cluster = DIRECT.deploy();
+        confirming(cluster, "silent").takeAll(2);
+        putJob(cluster, 1200);
+        cluster.addShard(1);
+        cluster.move(1, _ -> cluster.movePorts(1));
+        cluster.run(500);
+        Service next = cluster.open("work");
+        next.take();
+        cluster.run(1300);
+
+        assertThat(cluster.shardOf("work")).isEqualTo(1);
+        assertThat(attempts(next)).containsExactly(2);
+    }
+
+    @Test
     void aRetryThatNobodyHasTakenFromABufferIsFree() {
         Lockstep cluster = new Way("fifo<4>(w, work)", "work=1").deploy();
         confirming(cluster, "silent").take();
