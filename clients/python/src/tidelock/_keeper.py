@@ -10,6 +10,7 @@ import logging
 import os
 import signal
 import sys
+import time
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
@@ -23,11 +24,12 @@ from tidelock._threads import NETWORK
 from tidelock._values import Payload
 from tidelock._worker import WorkerTasks
 
+_LOOK_SECONDS = 0.1
+
 
 class Keeper:
-    def __init__(self, channel: Channel, program_id: int) -> None:
+    def __init__(self, channel: Channel) -> None:
         self._channel = channel
-        self._program_status = Path(f"/proc/{program_id}/stat")
         self._numbers = itertools.count()
         self._unanswered: dict[int, Future[Any]] = {}
         self._connection: Connection | None = None
@@ -48,12 +50,6 @@ class Keeper:
         answer.set_running_or_notify_cancel()
         self._channel.send(question, number, *details)
         return answer
-
-    def program_is_stopped(self) -> bool:
-        """Only Linux tells. A terminal stops both processes anywhere."""
-        with suppress(OSError):
-            return self._program_status.read_bytes().rpartition(b") ")[2][:1] in (b"T", b"t")
-        return False
 
     def _hear(self, order: str, number: int, *details: Any) -> None:
         # The loop may be waiting for a token, so answers do not pass through it.
@@ -100,9 +96,6 @@ class _FarHandlers:
     async def hear(self) -> None:
         await asyncio.wrap_future(self._keeper.ask("ping", self._worker))
 
-    def are_stopped(self) -> bool:
-        return self._keeper.program_is_stopped()
-
 
 class _LogToProgram(logging.Handler):
     def __init__(self, channel: Channel) -> None:
@@ -111,6 +104,15 @@ class _LogToProgram(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         self._channel.send("log", record.levelno, record.getMessage())
+
+
+async def _stand_still_with(program_status: Path) -> None:
+    """A program that is stopped, as by SIGSTOP, must lose its jobs. Only Linux tells. A terminal stops both."""
+    with suppress(OSError):
+        while True:
+            await asyncio.sleep(_LOOK_SECONDS)
+            while program_status.read_bytes().rpartition(b") ")[2][:1] in (b"T", b"t"):
+                time.sleep(_LOOK_SECONDS)
 
 
 def main() -> None:
@@ -122,6 +124,7 @@ def main() -> None:
     log = logging.getLogger("tidelock")
     log.addHandler(_LogToProgram(channel))
     log.setLevel(logging.DEBUG)
-    Keeper(channel, os.getppid()).serve()
+    NETWORK.start(_stand_still_with(Path(f"/proc/{os.getppid()}/stat")))
+    Keeper(channel).serve()
     # If the program has died, no job may be taken or renewed for it while sessions close.
     os._exit(0)

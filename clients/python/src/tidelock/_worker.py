@@ -32,9 +32,6 @@ class Handlers(Protocol):
     async def hear(self) -> None:
         """Returns once they have shown that they could begin one."""
 
-    def are_stopped(self) -> bool:
-        """Whether their process is, as by SIGSTOP. Its jobs should then go to other workers."""
-
 
 class _Reopening:
     """A session on one port, which is replaced under a new name when it ends."""
@@ -199,8 +196,7 @@ class WorkerTasks:
             while True:
                 await asyncio.sleep(due - time.monotonic())
                 due = time.monotonic() + lease.renewal_seconds
-                if not self._handlers.are_stopped():
-                    await self._put(lease.renewal())
+                await self._put(lease.renewal())
 
     async def _report(self, lease: Lease, report: Payload) -> None:
         try:

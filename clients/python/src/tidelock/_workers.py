@@ -188,7 +188,7 @@ def _start_process() -> tuple[Channel, Callable[[], object]]:
 
 def _start_thread() -> tuple[Channel, Callable[[], object]]:
     (orders_out, orders_in), (news_out, news_in) = os.pipe(), os.pipe()
-    keeper = Keeper(Channel(open(orders_out, "rb"), open(news_in, "wb")), os.getpid())
+    keeper = Keeper(Channel(open(orders_out, "rb"), open(news_in, "wb")))
 
     def serve() -> None:
         keeper.serve()

@@ -201,6 +201,7 @@ class ArchitectureTest {
                         "Context.epochMillis",
                         "AgeWatch.look",
                         "Bearers.check",
+                        "BufferEnd.backdate",
                         "BufferEnd.oldestAgeMillis",
                         "Planner.value",
                         "Table.newSerial");

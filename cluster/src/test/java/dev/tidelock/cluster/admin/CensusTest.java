@@ -13,8 +13,6 @@ import dev.tidelock.cluster.shard.copy.CopyReport;
 import dev.tidelock.cluster.shard.query.Queries;
 import dev.tidelock.cluster.slow.Symptom;
 import java.util.HashMap;
-import dev.tidelock.cluster.catalog.Catalog;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,12 +40,16 @@ class CensusTest {
             edit.put(SHARD.movingTo(OLD));
         });
         var surveys = new HashMap<>(Map.of("s0", survey(true, NEW, 1), "s1", survey(false, NEW, 1)));
-        assertThat(new Census(moving, surveys).status("s0", NO_CONNECTORS, false).shards())
+        assertThat(new Census(moving, surveys)
+                        .status("s0", NO_CONNECTORS, false)
+                        .shards())
                 .extracting(Status.ShardStatus::onlyMoving)
                 .containsExactly(false);
         surveys.put("s3", survey(false, NEW, 1));
 
-        assertThat(new Census(moving, surveys).status("s0", NO_CONNECTORS, false).shards())
+        assertThat(new Census(moving, surveys)
+                        .status("s0", NO_CONNECTORS, false)
+                        .shards())
                 .extracting(Status.ShardStatus::onlyMoving)
                 .containsExactly(true);
     }

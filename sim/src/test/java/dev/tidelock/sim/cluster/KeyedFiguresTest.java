@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class KeyedFiguresTest {
     @Test
     void aJoinCountsTheItemsOfOpenFullAndLateGroups() throws IOException {
-        Lockstep cluster = new Lockstep(
-                "(a[1..3], out, late) { join<\"value\", \"1s\", 9>(a[1..3], out, late) }", "out=0");
+        Lockstep cluster =
+                new Lockstep("(a[1..3], out, late) { join<\"value\", \"1s\", 9>(a[1..3], out, late) }", "out=0");
         putAt(cluster, 1, 2);
         putAt(cluster, 2, 1);
         cluster.run(1500);
@@ -51,7 +51,8 @@ class KeyedFiguresTest {
     @Test
     void aJobThatWaitsForItsKeyIsNoBacklog() {
         Lockstep cluster = new Lockstep(
-                "(in, work, result, out, failed) { jobs<\"0\", \"6s\", 1, 9>(in, work, result, out, failed) }", "out=0");
+                "(in, work, result, out, failed) { jobs<\"0\", \"6s\", 1, 9>(in, work, result, out, failed) }",
+                "out=0");
         cluster.open("in").putAll(Collections.nCopies(2, item(1)));
         cluster.open("work").takeAll(2);
         cluster.run(5000);
@@ -64,10 +65,10 @@ class KeyedFiguresTest {
 
     @Test
     void norAreIdleResourcesThoughItemsInALoopAre() {
-        String pool = "(add, order, out) { sync(add, idle) fifo<9>(idle, free) sync(free, out) sync(free, idle) %s }";
+        String pool = "(add, order, out) { sync(add, idle) fifo<9>(idle, free) sync(free, out) sync(free, idle) ";
         for (boolean booked : new boolean[] {true, false}) {
-            Lockstep cluster = new Lockstep(
-                    pool.formatted(booked ? "syncdrain(order, free)" : "sync(order, idle)"), "out=0");
+            Lockstep cluster =
+                    new Lockstep(pool + (booked ? "syncdrain(order, free) }" : "sync(order, idle) }"), "out=0");
             cluster.open("add").put(item(1));
             cluster.run(5000);
 
