@@ -16,4 +16,5 @@ Literals are turned into `double('DIGITS')`, or an id would no longer equal the 
 A plain double stands for its shortest decimal, so `0.1` in an item equals a computed 0.1. From 2^53 to 2^64 it stands for its binary value, as CEL demands beside integers, and is written with those digits.
 
 **Costs.** A decimal of over 15 characters is printed once when it is parsed, to see whether its double says as much. This was not measured.
-An index such as `{1: 'a'}[x]` is the library's own, and rounds `x`.
+An index such as `{1: 'a'}[x]` is the library's own, and would round `x`. So `Meter`, which sees every operand, fails the expression if an index or a map's key has lost digits
+(`CoherenceTest.anIndexKeepsEveryDigit`).

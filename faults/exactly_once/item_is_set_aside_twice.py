@@ -11,8 +11,8 @@ import time
 from harness.cluster import Cluster, Verdict, background, options, require, run, until
 
 BODY = '(in, add, out) { fifo<9>(in, %s fifo1(add, a) binop<"a + b">(a, b, sum) fifo<9>(sum, out) }'
-HOLDERS = {"queue": ("b)", "in->b"), "cell": ("m) syncfifo1(m, b)", "m->b:$m")}
-RULES = '[{nodes: "in", site: a}, {nodes: "m", site: a}, {nodes: "b", site: a}, {nodes: "*", site: b}]'
+HOLDERS = {"queue": ("b)", "in->b"), "cell": ("inner) syncfifo1(inner, b)", "inner->b:$m")}
+RULES = '[{nodes: "in*", site: a}, {nodes: "b", site: a}, {nodes: "*", site: b}]'
 ORDERS = 3
 
 

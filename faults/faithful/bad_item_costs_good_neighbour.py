@@ -25,7 +25,7 @@ def case() -> Verdict:
         for seq in range(1, 21):
             c.put("c/add", "bad", seq, "1", timeoutMs=200)
             time.sleep(0.05)
-        freed = args.meant == "numbers" or (not c.drain("c/dead-letter")[0] and blocked.set_aside(c, "c/add", 1))
+        freed = args.meant == "numbers" or (not blocked.letters(c) and blocked.set_aside(c, "c/add", 1))
         c.put("c/add", "good", 1, "y" if args.meant == "texts" else 10, timeoutMs=2000)
         sums, dead = c.drain("c/out")[0], c.drain("c/dead-letter")[0]
     right = freed and (sums, dead) == ((["yx"], [1]) if args.meant == "texts" else ([11], []))

@@ -22,5 +22,9 @@ def set_aside(c: Cluster, port: str, bad: object) -> bool:
     return False
 
 
+def letters(c: Cluster) -> list[object]:
+    return [letter["value"] for letter in c.call("dead-list", {"connector": "c"}).check().body["letters"]]
+
+
 def is_cleared(c: Cluster) -> bool:
     return c.cli("status", "--check").code == 0

@@ -1,4 +1,6 @@
-# A bad item costs its good neighbour (open)
+# A bad item costs its good neighbour
+
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
 
 **Found by** a model that read the manual's limits, with `faults/faithful/bad_item_costs_good_neighbour.py`. With `1` and `"x"` stored, eleven puts of texts at `a + b` make the `1` a dead letter.
 

@@ -1,5 +1,7 @@
 # A bad item stayed in a cell for good
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **What was wrong.** One bad item blocked a buffer of two cells, and the library's `readwrite`. The [fix that spares running totals](early-take-erases-running-total.md) caused it; no release had it.
 
 **Cause.** A cell counted as the atom's own state unless an input filled it directly, and no rule added to it.

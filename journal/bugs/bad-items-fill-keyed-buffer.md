@@ -1,5 +1,7 @@
 # A `jobs` or `join` that was full of bad items had good puts refused
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** the model that made the [fix which caused it](bad-puts-condemn-finished-job.md). No release had it. `faults/progress/bad_items_fill_keyed_buffer.py` shows it.
 
 **Cause.** A forecast replaced one item of the present output, and kept its result or its partners. Those were bad too, so no forecast suited the put.

@@ -1,5 +1,7 @@
 # Bad puts condemned a finished job
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of the journal's admissions, with `faults/faithful/bad_puts_condemn_finished_job.py`. Ten bad puts made a good output of a full `join` or `jobs` a dead letter.
 
 **Cause.** Nobody knew what a full buffer would give next, and that counted as suiting any put.

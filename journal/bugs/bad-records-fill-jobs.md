@@ -1,4 +1,6 @@
-# A `jobs` that is full of bad records has good puts refused (open)
+# A `jobs` that is full of bad records has good puts refused
+
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
 
 **Found by** an independent model tester of [the fix that caused it](other-job-type-condemns-results.md). Jobs `{"n": "1"}` have texts as results, `{"n": 3}` waits to enter, and numbers are refused beside those results.
 

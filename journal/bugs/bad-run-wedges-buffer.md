@@ -1,5 +1,7 @@
 # A long run of bad items wedged its buffer
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of the journal's admissions, with `faults/progress/bad_run_wedges_buffer.py`. With 400 texts before the first number, and a text as the newest item, every good put was refused.
 
 **Cause.** A sample had only the next 256 items and the newest.

@@ -1,4 +1,6 @@
-# A bad first item stays if its reader computes an operand (open)
+# A bad first item stays if its reader computes an operand
+
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
 
 **Found by** an independent model tester of a6093cd1, which caused it (`computed_operand_keeps_bad_first_item`). With `value.n * 100 / value.all` and a first `all` of 2.5, good puts and takes were refused. Of 40 hard cases, 15 had got worse.
 

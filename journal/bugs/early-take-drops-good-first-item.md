@@ -1,5 +1,7 @@
 # An early take set a total's good first item aside
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of [the fix for bad first items](bad-item-wedges-cell.md). A reader of `value.slice(0, 2)` came between `[1]` and `[2]`, and `[1]` became a dead letter.
 
 **Cause.** The item stayed only after three listed errors. A slice past the end, or a result of infinity, was none of them.

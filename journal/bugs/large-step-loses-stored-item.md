@@ -6,9 +6,9 @@
 
 **Cause.** A step that is too large and has no put [is passed over](large-step-leaves-takes-waiting.md). It held the loss back only while the take waited.
 
-**Fix.** If such a step passes a stored item through a `lossy`, the item becomes a dead letter, with the size as its cause (`Effects.refuseAsTooLarge`). Other such steps still wait, since their items are safe and the limit may grow.
+**Fix.** If such a step passes a stored item through a `lossy`, the item becomes a dead letter, with the size as its cause (`OversizeSteps.verdict`). Other such steps still wait, since their items are safe and the limit may grow.
 
 **Its regression.** An independent model tester of this fix saw small items become dead letters for a large partner's size (`--way routed`). Now the item must be the step's only one.
-It is still set aside if a router offers it a smaller step. The fix stays, since a dead letter can be had back and a lost item cannot.
+It was also set aside though a router offered it a smaller step. Such a step is now the search's last choice (`LargeItemsTest.butNotIfARouterOffersItASmallerStep`).
 
 **Test.** `LargeItemsTest.aStoredItemThatIsTooLargeToPassALossyBecomesADeadLetter`.

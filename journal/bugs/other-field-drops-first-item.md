@@ -1,5 +1,7 @@
 # One bad put made a good first item a dead letter
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of recent fixes.
 
 **How it showed.** A `readwrite` summed amounts and kept the latest price, which its reader parsed. The first record had no price yet. A put whose amount was a text took its place, and good puts were then refused.

@@ -1,5 +1,7 @@
 # Bad puts cost good results, because of a field that nothing read
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of connectors (`other_job_type_condemns_results`). [Another fix](bad-items-fill-keyed-buffer.md) had caused it.
 
 **Cause.** A waiting job had a text in a field where earlier ones had numbers. The forecast then made a text of every number in the result, which suited the bad puts.

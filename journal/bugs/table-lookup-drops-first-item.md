@@ -1,5 +1,7 @@
 # A reader's table lookup set a total's good first item aside
 
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
+
 **Found by** an independent model tester of the core (`table_lookup_drops_first_item`).
 
 **Cause.** CEL has one error for a field that the item lacks, and for an item that a table lacks.

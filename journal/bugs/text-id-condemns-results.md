@@ -1,4 +1,6 @@
-# Bad puts cost a good result if a job of another type waits (open)
+# Bad puts cost a good result if a job of another type waits
+
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
 
 **Found by** an independent model tester of [a neighbouring fix](other-job-type-condemns-results.md). A full `jobs` has numbers as ids and as results, and the id `"A-7004"` waits. Puts of texts make a result a dead letter.
 

@@ -1,4 +1,6 @@
-# A first item that no reader could parse has good puts refused (open)
+# A first item that no reader could parse has good puts refused
+
+**Since 0.6.0** nothing is guessed: the items stay, the blockage is reported, and `dead add` ends it ([why](../blaming-the-item-at-fault.md)). What follows is of the earlier releases.
 
 **Found by** the model that made [the fix which caused it](early-take-drops-good-first-item.md). A `readwrite` held `"x"` before `int(value) * 2`, and every number was refused (`bad_item_wedges_cell --shape readwrite --parsed`).
 

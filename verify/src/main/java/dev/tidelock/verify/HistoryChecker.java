@@ -1,5 +1,6 @@
 package dev.tidelock.verify;
 
+import dev.tidelock.model.Value;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -110,12 +111,12 @@ public final class HistoryChecker {
      * @throws IllegalArgumentException with file, line and cause, if a line is not a call to a known port
      */
     public void read(Path file) throws IOException {
-        HistoryFile.read(file, this::add, call -> drainedReaders.add(Reader.of(call)));
+        HistoryFile.read(file, this::add, this::addLetter, call -> drainedReaders.add(Reader.of(call)));
     }
 
     /** Adds what {@code edit} makes of each call in a file, and heeds no {@code drained} mark. */
     public void read(Path file, Function<Call, Optional<Call>> edit) throws IOException {
-        HistoryFile.read(file, call -> edit.apply(call).ifPresent(this::add), _ -> {});
+        HistoryFile.read(file, call -> edit.apply(call).ifPresent(this::add), this::addLetter, _ -> {});
     }
 
     /**
@@ -124,21 +125,16 @@ public final class HistoryChecker {
      * @throws IllegalArgumentException if there is no such port, or a field that the outcome needs is missing
      */
     public void add(Call call) {
-        checkState(!checked, "the history has been checked");
         int slash = call.port().indexOf('/');
         checkArgument(slash > 0, "the port %s is not of the form CONNECTOR/PORT", call.port());
         String name = call.port().substring(0, slash);
-        Connector connector = connectors.get(name);
-        if (connector == null) {
-            throw new IllegalArgumentException("the workload has no connector " + name);
-        }
+        Recording recording = recording(name);
         boolean completed = call.outcome() == Outcome.COMPLETED;
         checkArgument(call.value() != null || !(completed || call.op() == Operation.PUT), "\"value\" is missing");
         checkArgument(call.step() != null || !completed, "\"step\" is missing");
         checkArgument(
                 call.outcome() == Outcome.UNKNOWN || call.answeredNs() >= call.sentNs(),
                 "\"answeredNs\" is before \"sentNs\"");
-        Recording recording = recordings.computeIfAbsent(name, _ -> new Recording(name, connector));
         Op op = recording.op(call.port().substring(slash + 1), call);
         recording.add(
                 op,
@@ -148,6 +144,21 @@ public final class HistoryChecker {
             readersByConnector.put(name, Reader.of(call));
         }
         calls++;
+    }
+
+    /** Notes that {@code dead add} was sent for an item with that value, whatever its answer. */
+    public void addLetter(String connector, Value item) {
+        Recording recording = recording(connector);
+        recording.ordered.add(recording.items.of(item));
+    }
+
+    private Recording recording(String name) {
+        checkState(!checked, "the history has been checked");
+        Connector connector = connectors.get(name);
+        if (connector == null) {
+            throw new IllegalArgumentException("the workload has no connector " + name);
+        }
+        return recordings.computeIfAbsent(name, _ -> new Recording(name, connector));
     }
 
     /** Searches for an order of allowed steps that explains the calls. */
@@ -175,7 +186,8 @@ public final class HistoryChecker {
         Set<Reader> readers = readersByConnector.get(recording.name);
         boolean emptied = drained || (!readers.isEmpty() && drainedReaders.containsAll(readers));
         recording.checkRecords();
-        Optional<LiveChecker> replayed = report.findings().clean() ? Replay.of(recording, emptied) : Optional.empty();
+        // A replay goes by the connector's structure, which says nothing of an operator.
+        Optional<LiveChecker> replayed = report.findings().clean() && recording.ordered.isEmpty() ? Replay.of(recording, emptied) : Optional.empty();
         if (replayed.isPresent() && report.findings().clean()) {
             replayed.get().finish(emptied).violations().forEach(report::add);
         }
@@ -193,9 +205,9 @@ public final class HistoryChecker {
                 .map(Violation::text)
                 .toList();
         boolean endsAtRest = emptied || (gaveUp && missing.isEmpty());
-        Search.Result result = new Search(
-                        recording.wiring, recording.items, recording.clients(), arrivalBoundNs, endsAtRest)
-                .run(SPARE_WORK, fresh);
+        Search search = new Search(recording.wiring, recording.items, recording.clients(), arrivalBoundNs, endsAtRest);
+        search.allowLetters(recording.ordered);
+        Search.Result result = search.run(SPARE_WORK, fresh);
         String text = recording.name + ": " + result.text();
         switch (result.verdict()) {
             case EXPLAINED -> missing.forEach(item -> report.undecided(item + UNLESS_OUT_OF_REACH));

@@ -1,5 +1,6 @@
 package dev.tidelock.verify;
 
+import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -33,18 +34,23 @@ final class HistoryFile {
 
     private HistoryFile() {}
 
-    /** A line that is marked {@code drained} goes to both consumers. */
-    static void read(Path file, Consumer<Call> sink, Consumer<Call> drained) throws IOException {
+    /** A line that is marked {@code drained} goes to both consumers of calls. A {@code dead-add} goes to {@code letters}, with its connector. */
+    static void read(Path file, Consumer<Call> sink, BiConsumer<String, Value> letters, Consumer<Call> drained) throws IOException {
         try (JsonParser parser = Values.MAPPER.createParser(file.toFile())) {
             int line = 1;
             try {
                 while (parser.nextToken() != null) {
                     line = parser.currentTokenLocation().getLineNr();
                     Line read = line(parser);
+                    if (read.fields().path("op").asText().equals("dead-add")) {
+                        checkArgument(read.value() != null, "\"value\" is missing");
+                        letters.accept(text(read.fields(), "connector"), value(read.value(), read.fields().path("opaque").asBoolean()));
+                    } else {
                     Call call = call(read.fields(), read.value());
                     sink.accept(call);
                     if (read.fields().path("drained").booleanValue()) {
                         drained.accept(call);
+                    }
                     }
                     line++;
                 }

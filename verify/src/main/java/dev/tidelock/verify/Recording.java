@@ -1,5 +1,6 @@
 package dev.tidelock.verify;
 
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tidelock.verify.Violation.Kind.ANSWERS_DIFFER;
 import static dev.tidelock.verify.Violation.Kind.INVENTED;
@@ -32,6 +33,10 @@ final class Recording {
     final Wiring wiring;
     final Items items = new Items();
     final Report report = new Report();
+
+    /** The items that an operator has ordered set aside. */
+    final List<Item> ordered = new ArrayList<>();
+
     private final Map<ClientKey, Client> clients = new LinkedHashMap<>();
     private final Set<String> places = new HashSet<>();
 

@@ -60,6 +60,7 @@ class HistoryCheckerTest {
             Map.entry(
                     "ratio",
                     "(a, b, x) { fifo1(a, m) over(m, b, x) }" + "\nover(a?, b?, c!) { #RBA {a, b, c} c = a / b }"),
+            Map.entry("pool", "(a, b, x) { fifo<2>(a, m) binop<\"a + b\">(m, b, x) }"),
             Map.entry("fork", "(a, x, y) { sync(a, x) sync(a, y) }"),
             Map.entry(
                     "total",
@@ -119,6 +120,8 @@ class HistoryCheckerTest {
             sync   |                       | a 1 0 9 s; x 1 5 7 s; a' 1 20 30 s
             sync   |                       | a 1 0 9 ?; x 1 5 7 s
             sync   |                       | a 1 0 9 s; x _ 5 7 ?
+            pool   |                       | a null 0 9 s; a 1 10 19 t; b 2 20 29 u; x 3 20 29 u
+            pool   | NOT_ALLOWED           | a "x" 0 9 s; a 1 10 19 t; b 2 20 29 u; x 3 20 29 u
             sync   | ANSWERS_DIFFER        | a 1 0 9 s; x 1 5 7 s; a' 1 20 30 -
             sync   | ANSWERS_DIFFER        | a 1 0 9 s; x 1 5 7 s; x' 2 20 30 s
             sync   | REFUSED_BUT_DELIVERED | a 1 0 9 -; x 1 5 7 s
@@ -177,11 +180,12 @@ class HistoryCheckerTest {
             divide |                       | a 4 0 9 s; a 2 20 29 t; x 2 30 39 u
             divide | NOT_ALLOWED           | a 1 0 9 s; a 2 20 29 t; x 2 30 39 u
             divide | NOT_ALLOWED           | a 0 0 9 s; a 2 20 29 t; x 2 30 39 u
-            sum    |                       | a 1 0 9 s; x 6 10 19 t; a -1 20 29 u; a 2 30 39 v; x 2 40 49 w
+            sum    | NOT_ALLOWED           | a 1 0 9 s; x 6 10 19 t; a -1 20 29 u; a 2 30 39 v; x 2 40 49 w
             sum    | NOT_ALLOWED           | a -1 0 9 u; a 2 30 39 v; x 3 40 49 w
-            ratio  |                       | a 4 0 9 s; b 0 10 19 ?; a 6 20 29 u
-            total  |                       | a "pq" 0 9 s; y "pq" 20 29 u; a 1 30 39 v; x 2 40 49 w
-            total  |                       | a "p" 0 9 s; a "" 10 19 t; y "p" 20 29 u; a 1 30 39 v; x 2 40 49 w
+            ratio  |                       | a "x" 0 9 s; b 1 10 19 ?; a 6 20 29 u
+            ratio  | NOT_ALLOWED           | a 4 0 9 s; b 0 10 19 ?; a 6 20 29 u
+            total  | NOT_ALLOWED           | a "pq" 0 9 s; y "pq" 20 29 u; a 1 30 39 v; x 2 40 49 w
+            total  | NOT_ALLOWED           | a "p" 0 9 s; a "" 10 19 t; y "p" 20 29 u; a 1 30 39 v; x 2 40 49 w
             total  |                       | a "p" 0 9 s; a "q" 10 19 t; y "pq" 20 29 u
             total  | NOT_ALLOWED           | a "p" 0 9 s; a "q" 10 19 t; y "pq" 20 29 u; a 1 30 39 v; x 2 40 49 w
             queue  | INVENTED              | dead-letter 0 50 59 z
@@ -279,6 +283,21 @@ class HistoryCheckerTest {
                 .singleElement()
                 .asString()
                 .contains("ran out");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            pool  | "x" | true  | a "x" 0 9 s; a 1 10 19 t; b 2 20 29 u; x 3 20 29 u
+            pool  | "y" | false | a "x" 0 9 s; a 1 10 19 t; b 2 20 29 u; x 3 20 29 u
+            total | "x" | true  | a "x" 0 9 s; a 1 10 19 t; x 2 20 29 u
+            total | "y" | false | a "x" 0 9 s; a 1 10 19 t; x 2 20 29 u
+            """)
+    void anyItemMayGoThatAnOperatorHasNamed(String connector, String item, boolean allowed, String history)
+            throws IOException {
+        HistoryChecker checker = checker(connector).fresh(true);
+        checker.read(Files.writeString(
+                folder.resolve("orders.jsonl"), "{\"op\":\"dead-add\",\"connector\":\"c\",\"value\":" + item + "}"));
+        assertThat(check(checker, history).violations().isEmpty()).isEqualTo(allowed);
     }
 
     /** Items pass a buffer and then the channels, and the reader gets {@code got} and no more. */

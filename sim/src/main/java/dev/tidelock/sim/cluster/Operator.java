@@ -365,7 +365,7 @@ final class Operator {
         }
     }
 
-    private void atLeader(Part part, Consumer<Admin> action) {
+    void atLeader(Part part, Consumer<Admin> action) {
         atLeader(relocator.shardOf(part.deployment(), part.shard()), action);
     }
 

@@ -224,6 +224,7 @@ public final class Simulation {
     private Summary runWithoutFaults() {
         world.refusalOracle.start();
         issueOperations(8);
+        world.letterOrders.spreadOver(SECOND / 10);
         world.clock.runFor(SECOND / 5);
         world.timeoutsAllowed = false;
         return finish(SECOND / 5);
@@ -234,6 +235,7 @@ public final class Simulation {
         // Load comes in waves, or most faults would strike a cluster that has nothing left to do.
         for (int waves = 2 + random.nextInt(3); waves > 0; waves--) {
             issueWave();
+            world.letterOrders.spreadOver(SECOND / 2);
             world.clock.runFor(random.nextLong(SECOND));
         }
         nemesis.stop();
@@ -341,6 +343,7 @@ public final class Simulation {
                 .arrivalBound(arrivalBound);
         history.forEach(
                 call -> checker.add(world.confirmingClients.contains(call.client()) ? call.confirming() : call));
+        world.letterOrders.items.forEach(item -> checker.addLetter(World.NAME, item));
         Findings findings = checker.check();
         checkState(findings.violations().isEmpty(), "%s", findings.violations());
         return findings;

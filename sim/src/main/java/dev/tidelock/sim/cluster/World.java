@@ -38,6 +38,7 @@ final class World {
     final Network network;
     final ChunkDisk disk;
     final Operator operator;
+    final LetterOrders letterOrders;
     boolean timeoutsAllowed = true;
     /** Follows each item, and so makes it costly to read. */
     String padding = "";
@@ -64,6 +65,7 @@ final class World {
         if (new Wiring(scenario.connector()).has(Primitive.Jobs.class::isInstance)) {
             confirmingThirds = random.nextInt(4);
         }
+        this.letterOrders = new LetterOrders(this, random.split());
         operator.deploy();
         while (operator.isBusy()) {
             clock.runFor(Clock.MILLISECOND);

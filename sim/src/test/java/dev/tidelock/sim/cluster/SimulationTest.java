@@ -83,7 +83,7 @@ class SimulationTest {
 
         assertThat(seeds.failures()).isEmpty();
         assertThat(seeds.decided()).isGreaterThanOrEqualTo(SEEDS / 9 * 95 / 100);
-        assertThat(seeds.totals()).containsKeys("max-bytes is reached", "disk is full");
+        assertThat(seeds.totals()).containsKeys("max-bytes is reached", "disk is full", "operator sets an item aside");
     }
 
     @Test

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which cells a server may empty because an expression fails on what they hold now, whether or not the rest of
- * that step is ready. An expression blames only a cell that holds items, or a total that is still its first item.
+ * that step is ready. An expression blames only a cell that holds items, and never a total.
  */
 public final class CellFailures {
     /** The cell numbered {@code index} of the automaton {@code channel}. */
@@ -44,7 +44,6 @@ public final class CellFailures {
 
     private final Wiring wiring;
     private final Function<Cell, @Nullable Value> contents;
-    private final Predicate<Cell> isFirstItem;
     private final Offers offers;
     private final Set<Cell> failing = new HashSet<>();
     private final Set<Integer> path = new HashSet<>();
@@ -52,8 +51,7 @@ public final class CellFailures {
     private boolean cutShort;
 
     private CellFailures(
-            Wiring wiring, Function<Cell, @Nullable Value> contents, Predicate<Cell> isFirstItem, Offers offers) {
-        this.isFirstItem = isFirstItem;
+            Wiring wiring, Function<Cell, @Nullable Value> contents, Offers offers) {
         this.offers = offers;
         this.wiring = wiring;
         this.contents = contents;
@@ -64,9 +62,8 @@ public final class CellFailures {
             Wiring wiring,
             BitSet channels,
             Function<Cell, @Nullable Value> contents,
-            Predicate<Cell> isFirstItem,
             Offers offers) {
-        CellFailures failures = new CellFailures(wiring, contents, isFirstItem, offers);
+        CellFailures failures = new CellFailures(wiring, contents, offers);
         channels.stream().forEach(failures::evaluate);
         return failures;
     }
@@ -228,14 +225,9 @@ public final class CellFailures {
 
     private boolean holdsItems(Cell cell) {
         List<Rule> rules = ((Primitive.Rules) wiring.primitive(cell.channel())).rules();
-        return isRefilled(rules, cell.index(), new HashSet<>()) || isFirstItem.test(cell);
+        return isRefilled(rules, cell.index(), new HashSet<>());
     }
 
-    /** Whether the cell is a total that starts with an item whenever it is empty. */
-    public static boolean startsWithItem(List<Rule> rules, int cell) {
-        return !isRefilled(rules, cell, new HashSet<>())
-                && getsItem(rules, rule -> isForEmpty(rule, cell), cell, new HashSet<>());
-    }
 
     /** Whether an input's item can get into the cell, though it and the cells on the way were emptied. A total never counts. */
     private static boolean isRefilled(List<Rule> rules, int cell, Set<Integer> seen) {

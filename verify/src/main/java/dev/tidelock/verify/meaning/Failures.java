@@ -20,6 +20,9 @@ public final class Failures {
     /** More ways through one region than this are not followed, and then the item may fail. */
     private static final int VISITS_LIMIT = 100_000;
 
+    private static final List<Value> PARTNERS =
+            Stream.of("1", "1.0", "\"1\"", "true", "false", "[]", "{}").map(Value::json).toList();
+
     private Failures() {}
 
     /** Whether a channel evaluates an expression. */
@@ -59,11 +62,47 @@ public final class Failures {
     }
 
     /**
+     * Whether a stored item, offered at {@code node}, may be at fault by itself: it {@link #mayFail}, and no partner that is tried gets it
+     * through all its expressions.
+     */
+    public static boolean mayBeAtFault(
+            Wiring wiring, int node, Value item, Function<CellFailures.Cell, @Nullable Value> cells) {
+        return mayFail(wiring, node, item, cells)
+                && Stream.concat(Stream.of(item), PARTNERS.stream())
+                        .allMatch(partner -> mayFail(wiring, node, item, cells, partner));
+    }
+
+    /** Whether all that comes to an automaton's input is the unchanged item of a port or buffer other than the one at {@code own}. */
+    private static boolean takesAnyPartner(Wiring wiring, int input, int own) {
+        BitSet above = wiring.upstream(wiring.node(input), channel -> !wiring.isBuffer(channel));
+        return !above.get(own)
+                && above.stream()
+                        .flatMap(node -> Arrays.stream(wiring.writers(node)))
+                        .map(writer -> wiring.wire(writer).channel())
+                        .filter(channel -> channel != Wiring.NONE && !wiring.isBuffer(channel))
+                        .mapToObj(wiring::primitive)
+                        .noneMatch(Values::makes);
+    }
+
+    /**
      * Whether {@code item}, offered at {@code node}, can get to an expression that fails on it, whether or not the rest
      * of that step is ready. An expression that also reads another input of its automaton is taken to fail.
      */
     public static boolean mayFail(
             Wiring wiring, int node, Value item, Function<CellFailures.Cell, @Nullable Value> cells) {
+        return mayFail(wiring, node, item, cells, null);
+    }
+
+    /**
+     * @param partner if not null, it stands in for all cells, and at the inputs that take any. No filter or guard then stops an item, since
+     *     the partner may have swayed it.
+     */
+    private static boolean mayFail(
+            Wiring wiring,
+            int node,
+            Value item,
+            Function<CellFailures.Cell, @Nullable Value> cells,
+            @Nullable Value partner) {
         ArrayDeque<Visit> open = new ArrayDeque<>(List.of(new Visit(node, item, new BitSet())));
         for (int visits = 0; !open.isEmpty(); visits++) {
             Visit visit = open.remove();
@@ -90,16 +129,21 @@ public final class Failures {
                 int[] outputs = wiring.outputs(channel);
                 try {
                     if (primitive instanceof Primitive.Rules automaton) {
-                        new RuleTrial(
-                                        wiring.wire(reader).index(),
+                        int own = wiring.wire(reader).index();
+                        RuleTrial trial = partner == null
+                                ? RuleTrial.of(own, visit.item(), cell -> cells.apply(new CellFailures.Cell(channel, cell)))
+                                : RuleTrial.beside(
+                                        own,
                                         visit.item(),
-                                        cell -> cells.apply(new CellFailures.Cell(channel, cell)))
-                                .run(
+                                        partner,
+                                        other -> takesAnyPartner(wiring, wiring.inputs(channel)[other], node));
+                        trial.run(
                                         automaton,
                                         (onward, output) ->
                                                 open.add(new Visit(wiring.node(outputs[output]), onward, path)));
                     } else {
-                        for (Value onward : onward(primitive, visit.item())) {
+                        List<Value> passed = onward(primitive, visit.item());
+                        for (Value onward : partner != null && passed.isEmpty() ? List.of(visit.item()) : passed) {
                             for (int output : outputs) {
                                 open.add(new Visit(wiring.node(output), onward, path));
                             }

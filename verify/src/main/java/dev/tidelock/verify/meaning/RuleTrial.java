@@ -1,5 +1,6 @@
 package dev.tidelock.verify.meaning;
 
+import java.util.function.IntPredicate;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
@@ -15,10 +16,22 @@ import org.jspecify.annotations.Nullable;
 final class RuleTrial {
     private final Term.Input input;
     private final RuleScope scope;
+    private final boolean heedsGuards;
 
-    RuleTrial(int input, Value item, IntFunction<@Nullable Value> cells) {
+    private RuleTrial(int input, RuleScope scope, boolean heedsGuards) {
         this.input = new Term.Input(input);
-        scope = new RuleScope(index -> index == input ? item : null, cells);
+        this.scope = scope;
+        this.heedsGuards = heedsGuards;
+    }
+
+    static RuleTrial of(int input, Value item, IntFunction<@Nullable Value> cells) {
+        return new RuleTrial(input, new RuleScope(index -> index == input ? item : null, cells), true);
+    }
+
+    /** Tries every rule with the partner in all cells, and at those inputs. */
+    static RuleTrial beside(int input, Value item, Value partner, IntPredicate inputs) {
+        return new RuleTrial(
+                input, new RuleScope(index -> index == input ? item : inputs.test(index) ? partner : null, _ -> partner), false);
     }
 
     /** Hands on each value that a rule makes from the item, with its output. Throws if an expression may fail on it. */
@@ -42,7 +55,7 @@ final class RuleTrial {
     /** A false guard shields the guards after it. One that fails on something else decides nothing. */
     private boolean mayHold(List<Guard> guards) throws ExpressionFailure {
         for (Guard guard : guards) {
-            if (scope.knows(RuleScope.parts(guard))) {
+            if (heedsGuards && scope.knows(RuleScope.parts(guard))) {
                 try {
                     requireAffordable(RuleScope.parts(guard));
                     if (!scope.allHold(List.of(guard))) {

@@ -1,5 +1,6 @@
 package dev.tidelock.verify.reference;
 
+import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
@@ -53,9 +54,10 @@ public final class RandomConnectors {
     private static final List<String> OPERATORS =
             List.of("(a + b) % 1000", "a / (b % 3)", "b / a", "a < b ? a : b", "a == b ? 0 : b", "[int(a), int(b)]");
 
+    private static final List<String> EXPECTATIONS = List.of("type(value) == int", "value % 3 != 0", "value[1] > 2");
     private static final List<String> KEYS = List.of("0", "value % 2", "string(value)", "6 / (value % 4)");
 
-    /** Whether it also draws keyed buffers, expressions of two arguments, and conversions. */
+    /** Whether it also draws keyed buffers, expressions of two arguments, expectations and conversions. */
     private final boolean mixed;
 
     private final Random random;
@@ -159,12 +161,13 @@ public final class RandomConnectors {
     private void addMixedChannel() {
         long millis = 1 + 40L * random.nextInt(3);
         int places = 1 + random.nextInt(2);
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(11)) {
             case 0 -> add(new Primitive.Delay(millis, places), 1, 1);
             case 1 -> add(new Primitive.Join(pick(KEYS), millis, places, 2), 2, 2);
             case 2 -> add(new Primitive.Jobs(pick(KEYS), millis, 2, places), 2, 3);
             case 3, 4, 5 -> add(RandomRules.binary(pick(OPERATORS)), 2, 1);
             case 6, 7 -> add(RandomRules.total(random, pick(OPERATORS)), 1, 1);
+            case 8 -> add(new Primitive.Filter(Expectations.condition(pick(EXPECTATIONS))), 1, 1);
             default -> add(new Primitive.Transformer(pick(CONVERSIONS)), 1, 1);
         }
     }

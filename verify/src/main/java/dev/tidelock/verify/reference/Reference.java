@@ -74,21 +74,14 @@ public final class Reference {
     /** Whether a put may be refused because an expression fails on its item. */
     public boolean mayFail(State state, Request put) {
         Value item = put.value();
-        return item != null && mayFail(state, wiring.portNode(wiring.port(put.port())), item);
+        return item != null && Failures.mayFail(wiring, wiring.portNode(wiring.port(put.port())), item, cell -> state.cell(cell.channel(), cell.index()));
     }
 
-    private boolean mayFail(State state, int node, Value item) {
-        return Failures.mayFail(wiring, node, item, cell -> state.cell(cell.channel(), cell.index()));
-    }
-
-    /** The buffers whose oldest item may go to the dead-letter port, which leads to {@link State#popped}. */
+    /** The buffers whose oldest item may go to the dead-letter port unasked, which leads to {@link State#popped}. */
     public List<Integer> deadLetters(State state) {
         return state.buffers().keySet().stream()
                 .filter(buffer -> !state.buffer(buffer).isEmpty()
-                        && mayFail(
-                                state,
-                                wiring.node(wiring.outputs(buffer)[0]),
-                                state.buffer(buffer).getFirst()))
+                        && Failures.mayBeAtFault(wiring, wiring.node(wiring.outputs(buffer)[0]), state.buffer(buffer).getFirst(), cell -> state.cell(cell.channel(), cell.index())))
                 .toList();
     }
 

@@ -25,6 +25,10 @@ final class Layout {
         final List<Integer> origins = new ArrayList<>();
         final List<Integer> popped = new ArrayList<>();
         final List<Integer> pushed = new ArrayList<>();
+        /** The wires by which buffers give items. */
+        final List<Integer> outlets = new ArrayList<>();
+        /** The automata that have cells. */
+        final Set<Integer> withCells = new TreeSet<>();
         /** The wires by which buffers give items that meet an expression. */
         final List<Integer> fallible = new ArrayList<>();
 
@@ -78,6 +82,7 @@ final class Layout {
             case Primitive.Fifo _, Primitive.Keyed _
             when wiring.wire(wire).writes() -> {
                 region.popped.add(channel);
+                region.outlets.add(wire);
                 if (Failures.canFailFrom(wiring, wiring.node(wire))) {
                     region.fallible.add(wire);
                 }
@@ -89,6 +94,7 @@ final class Layout {
             case Primitive.Rules automaton -> {
                 region.automata = true;
                 if (!automaton.cells().isEmpty()) {
+                    region.withCells.add(channel);
                     Failures.fallibleInOrBehind(wiring, channel).forEach(reader -> {
                         region.fallibleAutomata.add(channel);
                         region.cellReaders.set(reader);

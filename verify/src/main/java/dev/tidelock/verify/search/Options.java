@@ -1,5 +1,6 @@
 package dev.tidelock.verify.search;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.CellFailures;
@@ -35,6 +36,9 @@ final class Options {
     private final Comparator<Firing> urgency;
     private final boolean priorities;
     private final BitSet unsureRegions = new BitSet();
+
+    /** The items that an operator may have set aside. */
+    List<Item> ordered = List.of();
 
     /** Spent on finding the cells that may fail. */
     long work;
@@ -212,7 +216,7 @@ final class Options {
                 .toList();
     }
 
-    /** The moves that set an item aside, since an expression may fail on it. */
+    /** The moves that set an item aside, since it may be at fault by itself or an operator has named it. */
     List<Move> deadLetters(int number) {
         Layout.Region region = layout.regions.get(number);
         List<Move> moves = new ArrayList<>();
@@ -222,14 +226,36 @@ final class Options {
             if (head != null
                     && aside != null
                     && foresight.viable(aside)
-                    && Failures.mayFail(wiring, wiring.node(wire), head.item().value(), this::content)) {
+                    && Failures.mayBeAtFault(wiring, wiring.node(wire), head.item().value(), this::content)) {
                 moves.add(aside);
             }
         }
         if (!region.fallibleAutomata.isEmpty()) {
             collectFailingCells(number, moves);
         }
+        if (!ordered.isEmpty()) {
+            setAsideByOrder(number).filter(foresight::viable).filter(aside -> !moves.contains(aside)).forEach(moves::add);
+        }
         return moves;
+    }
+
+    private Stream<Move> setAsideByOrder(int number) {
+        Layout.Region region = layout.regions.get(number);
+        Stream<Move> ofBuffers = region.outlets.stream()
+                .flatMap(wire -> Stream.ofNullable(store.head(wiring.wire(wire))))
+                .filter(head -> isOrdered(head.item()))
+                .map(head -> Move.deadLetter(number, head));
+        Stream<Move> ofCells = region.withCells.stream()
+                .flatMap(channel -> IntStream.range(0, store.cellCount(channel))
+                        .boxed()
+                        .flatMap(cell -> Stream.ofNullable(store.cell(channel, cell))
+                                .filter(this::isOrdered)
+                                .map(content -> Move.deadLetter(number, channel, cell, content))));
+        return Stream.concat(ofBuffers, ofCells);
+    }
+
+    private boolean isOrdered(Item item) {
+        return ordered.stream().anyMatch(item::meansTheSame);
     }
 
     private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
@@ -262,7 +288,7 @@ final class Options {
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
         CellFailures failures =
-                CellFailures.at(wiring, region.cellReaders, this::content, store.firstItems::has, this::offers);
+                CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
         work += failures.work();
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {

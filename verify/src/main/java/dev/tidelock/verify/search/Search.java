@@ -98,6 +98,11 @@ public final class Search {
         rest = drained ? new Rest(layout, store, schedule, enumerator, options) : null;
     }
 
+    /** Lets those items leave their buffers and cells at any time, since an operator has ordered them set aside. */
+    public void allowLetters(List<Item> ordered) {
+        options.ordered = List.copyOf(ordered);
+    }
+
     /**
      * Searches until it has done {@code spareWork} more than a straight run through the history would need.
      *

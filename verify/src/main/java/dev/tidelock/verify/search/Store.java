@@ -26,7 +26,6 @@ final class Store {
     }
 
     final KeyedStore keyed;
-    final FirstItems firstItems;
 
     private final Wiring wiring;
     private final Queue[] queues;
@@ -43,7 +42,6 @@ final class Store {
 
     Store(Wiring wiring, Items items, KeyedModel.Tickets tickets, List<Client> clients) {
         keyed = new KeyedStore(wiring, items, tickets, clients);
-        firstItems = new FirstItems(wiring);
         timed = wiring.has(Primitive.Keyed.class::isInstance);
         this.wiring = wiring;
         queues = new Queue[wiring.channelCount()];
@@ -68,7 +66,7 @@ final class Store {
     }
 
     long hash() {
-        return hash + keyed.hash() + firstItems.hash();
+        return hash + keyed.hash();
     }
 
     /** What a buffer's output would give. */
@@ -100,13 +98,11 @@ final class Store {
         move.pops().forEach(pop -> remove(pop.buffer(), true));
         move.pushes().forEach(push -> add(dated(push, move), false));
         keyed.apply(move);
-        move.updates().forEach(firstItems::apply);
         move.updates().forEach(update -> set(update.channel(), update.cell(), update.after()));
     }
 
     void undo(Move move) {
         keyed.undo();
-        move.updates().reversed().forEach(firstItems::undo);
         move.updates().forEach(update -> set(update.channel(), update.cell(), update.before()));
         move.pushes().forEach(push -> remove(push.buffer(), false));
         move.pops().forEach(pop -> add(pop, true));
