@@ -203,7 +203,7 @@ class ArchitectureTest {
                         "Bearers.check",
                         "BufferEnd.backdate",
                         "BufferEnd.oldestAgeMillis",
-                        "Planner.value",
+                        "LiveEnd.letter",
                         "Table.newSerial");
         assertThat(PRODUCT.get("dev.tidelock.engine.Host").getMethods())
                 .as("what an engine can ask of its host")

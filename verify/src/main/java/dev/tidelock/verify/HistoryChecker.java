@@ -1,6 +1,5 @@
 package dev.tidelock.verify;
 
-import dev.tidelock.model.Value;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -11,6 +10,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Value;
 import dev.tidelock.verify.search.Client;
 import dev.tidelock.verify.search.Firing;
 import dev.tidelock.verify.search.Op;
@@ -187,7 +187,9 @@ public final class HistoryChecker {
         boolean emptied = drained || (!readers.isEmpty() && drainedReaders.containsAll(readers));
         recording.checkRecords();
         // A replay goes by the connector's structure, which says nothing of an operator.
-        Optional<LiveChecker> replayed = report.findings().clean() && recording.ordered.isEmpty() ? Replay.of(recording, emptied) : Optional.empty();
+        Optional<LiveChecker> replayed = report.findings().clean() && recording.ordered.isEmpty()
+                ? Replay.of(recording, emptied)
+                : Optional.empty();
         if (replayed.isPresent() && report.findings().clean()) {
             replayed.get().finish(emptied).violations().forEach(report::add);
         }

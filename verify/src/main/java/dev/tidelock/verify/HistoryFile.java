@@ -1,6 +1,5 @@
 package dev.tidelock.verify;
 
-import java.util.function.BiConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,8 @@ final class HistoryFile {
     private HistoryFile() {}
 
     /** A line that is marked {@code drained} goes to both consumers of calls. A {@code dead-add} goes to {@code letters}, with its connector. */
-    static void read(Path file, Consumer<Call> sink, BiConsumer<String, Value> letters, Consumer<Call> drained) throws IOException {
+    static void read(Path file, Consumer<Call> sink, BiConsumer<String, Value> letters, Consumer<Call> drained)
+            throws IOException {
         try (JsonParser parser = Values.MAPPER.createParser(file.toFile())) {
             int line = 1;
             try {
@@ -44,13 +45,15 @@ final class HistoryFile {
                     Line read = line(parser);
                     if (read.fields().path("op").asText().equals("dead-add")) {
                         checkArgument(read.value() != null, "\"value\" is missing");
-                        letters.accept(text(read.fields(), "connector"), value(read.value(), read.fields().path("opaque").asBoolean()));
+                        letters.accept(
+                                text(read.fields(), "connector"),
+                                value(read.value(), read.fields().path("opaque").asBoolean()));
                     } else {
-                    Call call = call(read.fields(), read.value());
-                    sink.accept(call);
-                    if (read.fields().path("drained").booleanValue()) {
-                        drained.accept(call);
-                    }
+                        Call call = call(read.fields(), read.value());
+                        sink.accept(call);
+                        if (read.fields().path("drained").booleanValue()) {
+                            drained.accept(call);
+                        }
                     }
                     line++;
                 }

@@ -1,6 +1,5 @@
 package dev.tidelock.verify;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.tidelock.verify.Violation.Kind.ANSWERS_DIFFER;
 import static dev.tidelock.verify.Violation.Kind.INVENTED;
@@ -17,6 +16,7 @@ import dev.tidelock.verify.search.Firing;
 import dev.tidelock.verify.search.Item;
 import dev.tidelock.verify.search.Items;
 import dev.tidelock.verify.search.Op;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -38,7 +38,6 @@ final class LetterOrders {
         }
     }
 
-
     private void look(long withinNanos) {
         Part part = pick(world.operator.plan().parts());
         List<String> holders = part.fragments().stream()
@@ -50,23 +49,30 @@ final class LetterOrders {
             return;
         }
         String holder = pick(holders);
-        world.operator.atLeader(part, admin -> admin.firstItem(part.deployment(), holder, first -> {
-            if (first.state() == FirstItem.State.THERE) {
-                items.add(requireNonNull(first.value()));
-                random.longs(REPEATS, 0, random.nextBoolean() ? withinNanos : 5 * Clock.MILLISECOND)
-                        .forEach(delay -> world.clock.after(delay, () -> order(part, holder, first)));
-            }
-        }));
+        world.operator.atLeader(
+                part,
+                admin -> admin.firstItem(part.deployment(), holder, first -> {
+                    if (first.state() == FirstItem.State.THERE) {
+                        items.add(requireNonNull(first.value()));
+                        random.longs(REPEATS, 0, random.nextBoolean() ? withinNanos : 5 * Clock.MILLISECOND)
+                                .forEach(delay -> world.clock.after(delay, () -> order(part, holder, first)));
+                    }
+                }));
     }
 
     private void order(Part part, String holder, FirstItem first) {
-        world.operator.atLeader(part, admin -> admin.setAside(part.deployment(), holder, first.id(), answer -> {
-            if (answer.state() == FirstItem.State.SET_ASIDE) {
-                world.count("operator sets an item aside");
-                checkState(carriedOut.add(first.id()), "one order has set two items of %s aside", holder);
-                checkState(requireNonNull(first.value()).equals(answer.value()), "%s has lost another item", holder);
-            }
-        }));
+        world.operator.atLeader(
+                part,
+                admin -> admin.setAside(part.deployment(), holder, first.id(), answer -> {
+                    if (answer.state() == FirstItem.State.SET_ASIDE) {
+                        world.count("operator sets an item aside");
+                        checkState(carriedOut.add(first.id()), "one order has set two items of %s aside", holder);
+                        checkState(
+                                requireNonNull(first.value()).equals(answer.value()),
+                                "%s has lost another item",
+                                holder);
+                    }
+                }));
     }
 
     private <T> T pick(List<T> options) {

@@ -50,8 +50,7 @@ public final class CellFailures {
     private long work;
     private boolean cutShort;
 
-    private CellFailures(
-            Wiring wiring, Function<Cell, @Nullable Value> contents, Offers offers) {
+    private CellFailures(Wiring wiring, Function<Cell, @Nullable Value> contents, Offers offers) {
         this.offers = offers;
         this.wiring = wiring;
         this.contents = contents;
@@ -59,10 +58,7 @@ public final class CellFailures {
 
     /** Evaluates the expressions of {@code channels} on all that the cells can send them. */
     public static CellFailures at(
-            Wiring wiring,
-            BitSet channels,
-            Function<Cell, @Nullable Value> contents,
-            Offers offers) {
+            Wiring wiring, BitSet channels, Function<Cell, @Nullable Value> contents, Offers offers) {
         CellFailures failures = new CellFailures(wiring, contents, offers);
         channels.stream().forEach(failures::evaluate);
         return failures;
@@ -227,7 +223,6 @@ public final class CellFailures {
         List<Rule> rules = ((Primitive.Rules) wiring.primitive(cell.channel())).rules();
         return isRefilled(rules, cell.index(), new HashSet<>());
     }
-
 
     /** Whether an input's item can get into the cell, though it and the cells on the way were emptied. A total never counts. */
     private static boolean isRefilled(List<Rule> rules, int cell, Set<Integer> seen) {

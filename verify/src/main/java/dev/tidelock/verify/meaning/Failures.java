@@ -20,8 +20,9 @@ public final class Failures {
     /** More ways through one region than this are not followed, and then the item may fail. */
     private static final int VISITS_LIMIT = 100_000;
 
-    private static final List<Value> PARTNERS =
-            Stream.of("1", "1.0", "\"1\"", "true", "false", "[]", "{}").map(Value::json).toList();
+    private static final List<Value> PARTNERS = Stream.of("1", "1.0", "\"1\"", "true", "false", "[]", "{}")
+            .map(Value::json)
+            .toList();
 
     private Failures() {}
 
@@ -131,16 +132,16 @@ public final class Failures {
                     if (primitive instanceof Primitive.Rules automaton) {
                         int own = wiring.wire(reader).index();
                         RuleTrial trial = partner == null
-                                ? RuleTrial.of(own, visit.item(), cell -> cells.apply(new CellFailures.Cell(channel, cell)))
+                                ? RuleTrial.of(
+                                        own, visit.item(), cell -> cells.apply(new CellFailures.Cell(channel, cell)))
                                 : RuleTrial.beside(
                                         own,
                                         visit.item(),
                                         partner,
                                         other -> takesAnyPartner(wiring, wiring.inputs(channel)[other], node));
                         trial.run(
-                                        automaton,
-                                        (onward, output) ->
-                                                open.add(new Visit(wiring.node(outputs[output]), onward, path)));
+                                automaton,
+                                (onward, output) -> open.add(new Visit(wiring.node(outputs[output]), onward, path)));
                     } else {
                         List<Value> passed = onward(primitive, visit.item());
                         for (Value onward : partner != null && passed.isEmpty() ? List.of(visit.item()) : passed) {

@@ -1,6 +1,5 @@
 package dev.tidelock.verify.meaning;
 
-import java.util.function.IntPredicate;
 import dev.tidelock.model.Guard;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Rule;
@@ -8,6 +7,7 @@ import dev.tidelock.model.Term;
 import dev.tidelock.model.Value;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,9 @@ final class RuleTrial {
     /** Tries every rule with the partner in all cells, and at those inputs. */
     static RuleTrial beside(int input, Value item, Value partner, IntPredicate inputs) {
         return new RuleTrial(
-                input, new RuleScope(index -> index == input ? item : inputs.test(index) ? partner : null, _ -> partner), false);
+                input,
+                new RuleScope(index -> index == input ? item : inputs.test(index) ? partner : null, _ -> partner),
+                false);
     }
 
     /** Hands on each value that a rule makes from the item, with its output. Throws if an expression may fail on it. */

@@ -1,7 +1,7 @@
 package dev.tidelock.verify.reference;
 
-import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Connector;
+import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Operation;
 import dev.tidelock.model.Primitive;
 import dev.tidelock.model.Value;

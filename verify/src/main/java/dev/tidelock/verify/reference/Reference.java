@@ -74,14 +74,23 @@ public final class Reference {
     /** Whether a put may be refused because an expression fails on its item. */
     public boolean mayFail(State state, Request put) {
         Value item = put.value();
-        return item != null && Failures.mayFail(wiring, wiring.portNode(wiring.port(put.port())), item, cell -> state.cell(cell.channel(), cell.index()));
+        return item != null
+                && Failures.mayFail(
+                        wiring,
+                        wiring.portNode(wiring.port(put.port())),
+                        item,
+                        cell -> state.cell(cell.channel(), cell.index()));
     }
 
     /** The buffers whose oldest item may go to the dead-letter port unasked, which leads to {@link State#popped}. */
     public List<Integer> deadLetters(State state) {
         return state.buffers().keySet().stream()
                 .filter(buffer -> !state.buffer(buffer).isEmpty()
-                        && Failures.mayBeAtFault(wiring, wiring.node(wiring.outputs(buffer)[0]), state.buffer(buffer).getFirst(), cell -> state.cell(cell.channel(), cell.index())))
+                        && Failures.mayBeAtFault(
+                                wiring,
+                                wiring.node(wiring.outputs(buffer)[0]),
+                                state.buffer(buffer).getFirst(),
+                                cell -> state.cell(cell.channel(), cell.index())))
                 .toList();
     }
 

@@ -1,10 +1,11 @@
 package dev.tidelock.verify.search;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.CellFailures;
 import dev.tidelock.verify.meaning.Failures;
+import dev.tidelock.verify.meaning.KeyedModel;
+import dev.tidelock.verify.meaning.Values;
 import dev.tidelock.verify.meaning.Wiring;
 import dev.tidelock.verify.search.Enumerator.Purpose;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in the search's present state. An option is one move, or several at the same instant. */
@@ -226,7 +228,8 @@ final class Options {
             if (head != null
                     && aside != null
                     && foresight.viable(aside)
-                    && Failures.mayBeAtFault(wiring, wiring.node(wire), head.item().value(), this::content)) {
+                    && Failures.mayBeAtFault(
+                            wiring, wiring.node(wire), head.item().value(), this::content)) {
                 moves.add(aside);
             }
         }
@@ -234,7 +237,10 @@ final class Options {
             collectFailingCells(number, moves);
         }
         if (!ordered.isEmpty()) {
-            setAsideByOrder(number).filter(foresight::viable).filter(aside -> !moves.contains(aside)).forEach(moves::add);
+            setAsideByOrder(number)
+                    .filter(foresight::viable)
+                    .filter(aside -> !moves.contains(aside))
+                    .forEach(moves::add);
         }
         return moves;
     }
@@ -255,7 +261,15 @@ final class Options {
     }
 
     private boolean isOrdered(Item item) {
-        return ordered.stream().anyMatch(item::meansTheSame);
+        Value sought = withoutTickets(item.value());
+        return ordered.stream().anyMatch(named -> Values.same(withoutTickets(named.value()), sought));
+    }
+
+    /** The search makes up the tickets that no take has shown. */
+    private static Value withoutTickets(Value value) {
+        return value.opaque()
+                ? value
+                : Value.json(KeyedModel.TICKET.matcher(value.toString()).replaceAll("null"));
     }
 
     private boolean collectHidden(Purpose purpose, int number, List<Move> moves, int limit) {
@@ -287,8 +301,7 @@ final class Options {
 
     private void collectFailingCells(int number, List<Move> moves) {
         Layout.Region region = layout.regions.get(number);
-        CellFailures failures =
-                CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
+        CellFailures failures = CellFailures.at(wiring, region.cellReaders, this::content, this::offers);
         work += failures.work();
         for (int channel : region.fallibleAutomata) {
             for (int cell = 0; cell < store.cellCount(channel); cell++) {
