@@ -41,14 +41,14 @@ class CensusTest {
         });
         var surveys = new HashMap<>(Map.of("s0", survey(true, NEW, 1), "s1", survey(false, NEW, 1)));
         assertThat(new Census(moving, surveys)
-                        .status("s0", NO_CONNECTORS, false)
+                        .status("s0", NO_CONNECTORS, false, List.of())
                         .shards())
                 .extracting(Status.ShardStatus::onlyMoving)
                 .containsExactly(false);
         surveys.put("s3", survey(false, NEW, 1));
 
         assertThat(new Census(moving, surveys)
-                        .status("s0", NO_CONNECTORS, false)
+                        .status("s0", NO_CONNECTORS, false, List.of())
                         .shards())
                 .extracting(Status.ShardStatus::onlyMoving)
                 .containsExactly(true);
