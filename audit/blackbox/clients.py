@@ -7,7 +7,7 @@ from typing import Any
 
 from .cluster import Cluster
 from .record import NO_ANSWER, SETTLED, Exchange, Record
-from .wire import now
+from .wire import Endpoint, now
 
 GRACE_S = 2.75  # An answer is due 750 ms after the timeout. The rest allows for a busy machine.
 
@@ -31,7 +31,7 @@ class Role:
     timeout_ms: int = 6000  # Of a steady client.
     shuns: bool = True  # It moves away from a server shortly before that fails.
     hides: bool = False  # It sends nothing, not even a repeat, from the start of a fault until all is well again.
-    leaves: bool = False  # It often hangs up or sets a short timeout, and then stays away for seconds.
+    leaves: bool = False  # It often hangs up or sets a short timeout, and is away for seconds. Half say `stay`.
 
 
 class Client:
@@ -46,7 +46,7 @@ class Client:
         self._random = Random(f"{seed} {self._identity}")
         self._values: dict[int, dict[str, Any]] = {}
         self._settled: set[int] = set()
-        self._settled_through = 0
+        self._settled_through = self._asked_through = 0
         # Some never say done, so that their oldest outcomes can be asked for after every crash.
         self._done_lag = self._random.choice([0, 5, 50, 10**9])
 
@@ -96,6 +96,8 @@ class Client:
             request["value"] = {"altered": seq} if altered else self._values[seq]
         if self._chance(0.5):
             request["done"] = min(self._done(), seq - 1)
+        if self.role.leaves and self._chance(0.5):
+            request["stay"] = True
         exchange = await self._send(self.role.method, request, hang_up, altered)
         if exchange.status in SETTLED and seq not in self._settled:
             self._settle(seq, exchange)
@@ -123,12 +125,24 @@ class Client:
         exchange = Exchange(method, request, endpoint.name, now(), float("inf"), NO_ANSWER, {}, hang_up, altered,
                             leaving_s=float("inf"))
         self._record.exchanges.append(exchange)
-        reply = await endpoint.call(method, request, patience_s, exchange)
-        exchange.ended, exchange.status = now(), reply.status
+        # A receipt names only the seq, so it cannot tell a repeat from what was asked before.
+        peeking = self.role.leaves and fields.get("seq", 0) > self._asked_through
+        self._asked_through = max(self._asked_through, fields.get("seq", 0))
+        async with asyncio.TaskGroup() as group:
+            if peeking:
+                group.create_task(self._note_receipt(exchange, endpoint))
+            reply = await endpoint.call(method, request, patience_s, exchange)
+            exchange.ended, exchange.status = now(), reply.status
         exchange.answer = {} if reply.status == NO_ANSWER else reply.fields
         if reply.status == NO_ANSWER and not hang_up and len(self._cluster.shunned) > 2:
             await asyncio.sleep(0.5)
         return exchange
+
+    async def _note_receipt(self, exchange: Exchange, endpoint: Endpoint) -> None:
+        await asyncio.sleep(0.02)
+        reply = await endpoint.call("resume", {**self._identity, "peek": True, "timeoutMs": 200}, 0.5)
+        if reply.status == 200 and reply.fields["nextSeq"] <= exchange.request["seq"] <= reply.fields["savedThrough"]:
+            exchange.receipt_s = now() - exchange.sent
 
     def _done(self) -> int:
         return max(0, self._settled_through - self._done_lag)

@@ -6,7 +6,7 @@ from itertools import chain, zip_longest
 
 from .history import History
 from .record import LATE_REQUEST, Operation
-from .waiting import expiry, is_asked_for
+from .waiting import counts, expiry, is_asked_for
 
 Meaning = Callable[[History], None]
 
@@ -135,15 +135,15 @@ def prefers_writer(high: str, sink: str) -> Meaning:
 
 
 def _heeds(preferred: str, port: str, wrong: str) -> Meaning:
-    """A step at `port` leaves out `preferred` only if nothing waits there, even behind a request that is stuck."""
+    """A step at `port` leaves out `preferred` only if no request counts there."""
     def check(history: History) -> None:
         waiters = [each for each in history.operations if each.port == preferred]
         for operation in history.at(port):
             if any(each.port == preferred for each in history.steps[operation.step]):
                 continue
             passed = [each for each in waiters if is_asked_for(history, each, operation, from_call=True)
-                      and _outlasts(history, each, operation)]
-            arrived = [each for each in passed if is_asked_for(history, each, operation)]
+                      and _outlasts(history, each, operation) and counts(history, each, operation, from_call=True)]
+            arrived = [each for each in passed if counts(history, each, operation)]
             for waiter in (arrived or passed)[:1]:
                 history.report("never-partial" if arrived else LATE_REQUEST,
                                f"{operation}, sent at {operation.sent:.3f}, {wrong} while {waiter} waited, asked "

@@ -28,6 +28,11 @@ class Exchange:
     held_s: float = 0  # From `sent` until the Python library handed it to gRPC. Until then it had surely not left.
     unread_s: float = 0  # From `sent` until they were last seen to lie there unread.
     read_s: float | None = None  # From `sent` until the server was first seen to have read them.
+    receipt_s: float | None = None  # From `sent` until a `peek` had shown it to be saved.
+
+    @property
+    def stays(self) -> bool:
+        return bool(self.request.get("stay"))
 
     @property
     def journey(self) -> str:

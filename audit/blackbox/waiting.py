@@ -30,13 +30,15 @@ def expiry(exchange: Exchange) -> float:
 
 
 def is_saved(history: History, exchange: Exchange, instant: float, from_call: bool = False) -> bool:
-    """It counts from when its bytes reached the server's socket, however late the server reads them."""
+    """It counts from its receipt, or from when its bytes reached the server's socket, however late they are read."""
+    if exchange.receipt_s is not None and exchange.sent + exchange.receipt_s <= instant:
+        return True
     arrived = exchange.sent + (0 if from_call else exchange.leaving_s)
     return _heard_by(history, exchange.server, arrived, stays=True) <= min(instant, exchange.ended)
 
 
 def is_asked_for(history: History, waiter: Operation, other: Operation, from_call: bool = False) -> bool:
-    """Whether the waiter was saved before the other was sent, and neither timed out nor hung up before its answer.
+    """Whether the waiter was saved before the other was sent, and neither timed out nor withdrew before its answer.
 
     No fault matters once it is saved, nor does a connection that the server's side has broken.
     """
@@ -45,8 +47,15 @@ def is_asked_for(history: History, waiter: Operation, other: Operation, from_cal
         and is_saved(history, each, other.sent, from_call) for each in waiter.exchanges)
 
 
+def counts(history: History, waiter: Operation, other: Operation, from_call: bool = False) -> bool:
+    """Whether the waiter was asked for, and not behind a gap in its client's requests."""
+    return is_asked_for(history, waiter, other, from_call) and all(
+        each.answered < other.sent or is_asked_for(history, each, other, from_call) for each in history.operations
+        if (each.port, each.client) == (waiter.port, waiter.client) and each.seq < waiter.seq)
+
+
 def _end(exchange: Exchange) -> float:
-    return min(expiry(exchange), exchange.ended) if exchange.hung_up else expiry(exchange)
+    return min(expiry(exchange), exchange.ended) if exchange.hung_up and not exchange.stays else expiry(exchange)
 
 
 def check_withdrawals(history: History) -> None:
@@ -56,7 +65,7 @@ def check_withdrawals(history: History) -> None:
         latest = min(each.answered for each in operations)
         for operation in operations:
             asked = [each for each in operation.exchanges if each.sent < latest]
-            if asked and all(each.hung_up and history.is_well(each.server, each.sent, each.ended)
+            if asked and all(each.hung_up and not each.stays and history.is_well(each.server, each.sent, each.ended)
                              and _heard_by(history, each.server, each.ended) < earliest for each in asked):
                 history.report("withdrawal", f"{operation} fired {earliest - asked[-1].ended:.1f} s after its client "
                                              f"hung up at {asked[-1].server}, {history.moment(earliest)}")

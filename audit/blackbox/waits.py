@@ -1,38 +1,20 @@
 """How long clients waited. This depends on the machine, so it is reported apart from the other promises."""
 
 from collections.abc import Iterator
-from itertools import pairwise
 
 from .cases import FED, Case
 from .clients import GRACE_S
 from .history import History
 from .record import Exchange, Fault, Finding, Operation, Record
-from .waiting import COMMIT_S, FAILOVER_S, is_saved
-
-
-def _stuck_takes(case: Case, history: History) -> list[tuple[Operation, float, float]]:
-    """From when until when later takes queued behind one that was stuck unsaved at a failing server."""
-    takes = [each for each in history.operations if each.port == case.waiting_port]
-    return [(take, max(exchange.sent, fault.began), min(exchange.ended, fault.ends_for(exchange.server)))
-            for take, successor in pairwise(takes) for exchange in take.exchanges for fault in history.faults
-            if exchange.server in fault.victims and fault.overlaps(exchange.sent, exchange.ended)
-            and successor.sent < exchange.ended and not is_saved(history, exchange, fault.began, from_call=True)]
+from .waiting import COMMIT_S, FAILOVER_S
 
 
 def _waits(case: Case, history: History, start: float = 0) -> Iterator[tuple[Operation, float]]:
-    """A put must wait behind a stuck take. All else counts."""
-    seq_in = {take.step: take.seq for take in history.at(case.waiting_port)}
-    spans = _stuck_takes(case, history)
     moves = [fault for fault in history.faults if fault.kind == "redeploy"]
     ports = {role.port for role in case.roles if role.method == "put" and role.shuns}
-    next_served = float("inf")  # The take that gets this put's item or, if that is lost, the next one that flows.
-    for put in reversed([each for each in history.operations if each.port in ports]):
-        next_served = seq_in.get(put.step or "", next_served)
-        stuck = [(since, min(until, put.answered)) for take, since, until in spans
-                 if max(since, put.sent) < min(until, put.answered)
-                 and (take.seq == next_served if take.step else take.seq < next_served)]
-        if not any(move.overlaps(put.sent, put.answered) for move in moves):
-            yield put, _time_outside(max(start, put.sent), put.answered, stuck)
+    for put in history.operations:
+        if put.port in ports and not any(move.overlaps(put.sent, put.answered) for move in moves):
+            yield put, put.answered - max(start, put.sent)
     if case is FED:
         # A follower that fails holds up no put, only the items that it was to send.
         put_at = {put.item: put.answered for put in history.at("in")}
@@ -42,14 +24,6 @@ def _waits(case: Case, history: History, start: float = 0) -> Iterator[tuple[Ope
 
 def _history(case: Case, record: Record, operations: list[Operation]) -> History:
     return History(case.name, [each for each in operations if each.connector == case.name], record.faults)
-
-
-def _time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
-    total_s = 0.0
-    for since, until in sorted(spans):
-        total_s += max(0, since - start)
-        start = max(start, until)
-    return total_s + end - start
 
 
 def longest_waits(record: Record, operations: list[Operation],
@@ -79,11 +53,10 @@ def resumptions(record: Record, operations: list[Operation], cases: list[Case]) 
 
 
 def _wait_in_cut(case: Case, history: History, back: float, healed: float) -> float:
-    """Infinite if the connector needed the heal, and no stuck take was the reason."""
+    """Infinite if the connector needed the heal."""
     waits = {put: wait_s for put, wait_s in _waits(case, history, back) if back < put.answered and put.sent < healed}
     served = any(put.step and put.answered < healed for put in waits)
-    stuck = any(max(back, since) < min(healed, until) for _, since, until in _stuck_takes(case, history))
-    return max(waits.values(), default=0) if served or stuck else float("inf")
+    return max(waits.values(), default=0) if served else float("inf")
 
 
 def check_waits(record: Record, operations: list[Operation], cases: list[Case]) -> Iterator[Finding]:

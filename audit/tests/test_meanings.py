@@ -77,15 +77,15 @@ class MeaningsTest(unittest.TestCase):
         take.sent = -0.5
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
 
-    def test_a_later_take_forbids_a_loss_unless_it_too_was_sent_to_a_failing_server(self) -> None:
+    def test_a_take_forbids_a_loss_unless_it_or_an_earlier_one_was_sent_to_a_failing_server(self) -> None:
         record = record_of("lossy-cut", "in>1")
         for seq, server in (1, "s2"), (2, "s3"):
             request = {"port": "lossy-cut/out", "client": "c", "seq": seq, "timeoutMs": 6000}
             refusal = {"outcome": "refused", "reason": "timeout"}
             record.exchanges.append(Exchange("take", request, server, -2.5, 5, 409, refusal))
-        record.faults.append(Fault("pause", ["s2"], -3, 0, 0.5, 0))
+        record.faults.append(Fault("pause", ["s3"], -3, 0, 0.5, 0))
         self.assertEqual(broken_rules("lossy-cut", record), {"never-partial"})
-        record.faults[0].victims.append("s3")
+        record.faults[0].victims = ["s2"]
         self.assertEqual(broken_rules("lossy-cut", record), set())
 
     def test_a_low_input_that_passes_a_waiting_high_put_is_caught(self) -> None:

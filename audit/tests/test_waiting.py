@@ -61,6 +61,15 @@ class WaitingTest(unittest.TestCase):
         self.assertEqual(loss(-22, 1.8, hung_up=True), {"never-partial"})
         self.assertEqual(loss(-39, -20, Fault("kill", ["s2"], -20, -10, -9, 0)), set())
 
+    def test_one_that_stays_counts_from_its_receipt_through_its_close(self) -> None:
+        record = with_first_take("in>1; in>2 out<2", 0.5, 0.7, hung_up=True)
+        record.exchanges[-1].request["stay"] = True
+        self.assertEqual(broken_rules(LOSSY, record), set())
+        record.exchanges[-1].receipt_s = 0.1
+        self.assertEqual(broken_rules(LOSSY, record), {"never-partial"})
+        record.exchanges[-1].request["stay"] = False
+        self.assertEqual(broken_rules(LOSSY, record), set())
+
     def test_a_close_at_a_live_server_withdraws_for_good(self) -> None:
         self.assertEqual(flow_after_close(-5), {"withdrawal"})
         self.assertEqual(flow_after_close(-5, Fault("kill-all", ["s1", "s2", "s3"], -3, 0, 0.5, 0)), {"withdrawal"})

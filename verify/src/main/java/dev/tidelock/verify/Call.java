@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredNs {@link #NEVER} if no answer came
  * @param step the id that a completed operation reported
  * @param confirms whether it is a take that confirms its retries
+ * @param savedNs when its client had a receipt that held until the operation was settled, or else {@link #NEVER}
  */
 public record Call(
         Operation op,
@@ -23,7 +24,8 @@ public record Call(
         long answeredNs,
         Outcome outcome,
         @Nullable String step,
-        boolean confirms) {
+        boolean confirms,
+        long savedNs) {
     public static final long NEVER = Long.MAX_VALUE;
 
     public Call(
@@ -36,10 +38,14 @@ public record Call(
             long answeredNs,
             Outcome outcome,
             @Nullable String step) {
-        this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false);
+        this(op, port, client, seq, value, sentNs, answeredNs, outcome, step, false, NEVER);
     }
 
     public Call confirming() {
-        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, true);
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, true, savedNs);
+    }
+
+    public Call savedAt(long nanos) {
+        return new Call(op, port, client, seq, value, sentNs, answeredNs, outcome, step, confirms, nanos);
     }
 }

@@ -70,8 +70,8 @@ public final class HistoryChecker {
     }
 
     /**
-     * Sets how long a request or an answer may be on its way. A client cannot see when its request arrived, so a lossy
-     * channel or a priority is held to a request only from this long after it was sent.
+     * Sets how long a request or an answer may be on its way. A lossy channel or a priority is held to a request from
+     * its receipt, or else from this long after it was sent.
      */
     @CanIgnoreReturnValue
     public HistoryChecker arrivalBound(Duration bound) {

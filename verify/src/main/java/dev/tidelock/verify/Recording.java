@@ -76,6 +76,7 @@ final class Recording {
         op.everConfirms |= call.confirms();
         op.alwaysConfirms &= call.confirms();
         op.sentNs = Math.min(op.sentNs, call.sentNs());
+        op.savedNs = Math.min(op.savedNs, call.savedNs());
         if (call.outcome() == Outcome.UNKNOWN) {
             if (op.uncertain()
                     && item.stream().noneMatch(one -> op.items.stream().anyMatch(one::meansTheSame))) {

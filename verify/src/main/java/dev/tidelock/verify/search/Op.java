@@ -18,6 +18,9 @@ public final class Op {
     /** When the request that got that answer was sent. */
     public long askedNs = Long.MAX_VALUE;
 
+    /** When its client had the receipt, from which on it surely waited. */
+    public long savedNs = Long.MAX_VALUE;
+
     /** Whether any of its repeats said {@code confirm}, and whether all did. */
     public boolean everConfirms;
 
