@@ -35,6 +35,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 ## Waiting and order
 
 - [Durable waiting](durable-waiting.md): requests that outlive their leader.
+- [Stay, and receipts](stay-and-receipts.md): the client says what a close means, and hears when it counts.
 - [Which endings withdraw a saved request](withdrawals.md): a client's own close, and no server's failure.
 - [Saved requests are ordered by a logical time](logical-time.md): order without the time of day.
 - [Absent rivals](absent-rivals.md): order through a change of leader.
@@ -73,7 +74,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [A change keeps its ports open](change-keeps-ports-open.md): requests that come during a change count.
 - [A change waits for the streams that it redirects](change-awaits-streams.md): the race with the first step.
 - [Clients that were sent away are awaited](awaited-clients.md): redirects and expired tokens cost no item.
-- [Takes that the log lacks](unheard-takes.md): where a timer must decide a loss.
+- [Takes that the log lacks](unheard-takes.md): why a request counts only from its receipt.
 - [Admin changes name their version](admin-versions.md): a late call does nothing.
 - [Moving a running part](live-moves.md): no redeploy to change servers.
 - [Balancing by measured load](balancing.md): what moves, and when.
@@ -108,7 +109,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Reused names](reused-names.md): a name's numbers mean one thing.
 - [Requests carry their generation](requests-carry-generations.md): nothing acts after a `resume` or `forget`.
 - [Erased names are kept for good](erased-names.md): a late put never fires twice.
-- [Requests that no server can tell apart](twin-runs.md): why some late and orphaned requests stay known issues.
+- [Requests that no server can tell apart](twin-runs.md): why only the client can say what a close or a late copy means.
 - [Java's futures are plain futures](plain-futures.md): no promise of order among handlers.
 - [Workers, and names that expire](workers.md): sessions for `jobs` that leave nothing behind.
 

@@ -14,9 +14,4 @@ The log names the client, so a failover or a second change waits too. With that,
 | Pack the token into a request's ticket | 64 bits are too few for an id, an expiry and a number for the connection, so each would sometimes collide. |
 | A new level of formats | Neither fix would hold until `upgrade --finish`. |
 
-**Format.** `Effect.Note` is stored as an `Expiry` with a negative seq. Release 0.4.0 reads it, keeps 256 for a port, and never looks one up. While it leads, notes may be dropped or go stale.
-A stale one makes a later leader wait for one lease, or withdraw a saved request of a name whose earlier token has ended, until the client repeats it.
-
 **Cost.** A client that dies as it is redirected, or an idle stream that is not opened again, holds such steps for 10 s. The libraries come back at once.
-
-**The log has one token for a name**, the last under which a request was saved. After a failover, all of that name's saved requests count as that token's.

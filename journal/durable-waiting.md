@@ -41,7 +41,7 @@ client stays on its requests, and a new leader makes such sessions from the log.
 |---|---|---|
 | A timeout after a failover | It starts afresh. | Clocks of two servers cannot be compared, and logging the time that has passed would keep idle shards busy. It ends late by what it had waited. |
 | `resume` | It withdraws all the client's saved requests. | A restarted writer may use its next `seq` for another value. |
-| A later request waits, and an earlier one is missing | The port is unknown only while the client is connected. | An absent client would hold steps until its timeout. |
+| A later request waits, and an earlier one is missing | The later one has no [receipt](stay-and-receipts.md), and does not count. | The missing one may never come. Up to 0.5.0, steps waited 2 s for it. |
 | A reader is over its limit of kept bytes | The port is unknown only while it has a take waiting. | A reader that had left blocked a `lossy` for ever. |
 
 ## Keeping a place
@@ -64,7 +64,7 @@ again, and [the gap is closed](one-instant.md).
 | Event | A saved request |
 |---|---|
 | Its timeout passes, or its client cancels it | Is refused, or during a change withdrawn and answered as `unknown`. A timeout runs from the last arrival of the request, and starts afresh at a failover. It limits the wait for partners: across a cut, the [verdict comes later](../docs/api.md#http). |
-| Its client closes the connection to a live server, or dies so that its system does | Is withdrawn, unless the client has repeated it on another connection. Over HTTP, the server carries the withdrawal to whichever server leads by then. |
+| Its client closes the connection to a live server, or dies so that its system does | Is withdrawn, unless it was told to [stay](stay-and-receipts.md), or the client has repeated it on another connection. Over HTTP, the server carries the withdrawal to whichever server leads by then. |
 | Its client [resumes](../docs/api.md#generations) after a restart, or is erased | Is withdrawn. |
 | Its lease runs out | Is withdrawn. |
 | A server crashes, stops, pauses, is cut off or loses the lead | Waits on. |

@@ -1,15 +1,16 @@
 # Requests that no server can tell apart
 
-Each of these known issues has two runs in which the servers get the same input, and the promises demand different things.
+Each row has two runs in which the servers get the same input, and the clients want different things. So the promises choose one outcome, and the tests hold the product to that.
+For a close, the client can now [say which it wants](stay-and-receipts.md), and `StayTest` has each row with and without the flag. Libraries before 0.4.0 are refused, which ends the row about 0.2.0.
 
-| Issue | In one run | In the other | Shown by |
+| Case | In one run | In the other | Shown by |
 |---|---|---|---|
 | [A close at a stalled server](bugs/closed-put-fires-after-outage.md) | The client called its saved request off, so it must not fire. | It gave up on the silence and will repeat, so it must. | `closed_put_fires_after_outage --stalled forwarder` |
 | [A death in a failover](bugs/death-during-failover.md) | The client died after its server. | It is cut off, and its request has time left. | `death_during_failover` |
 | A late `resume` without a generation | It is a copy, and must do nothing. | The client restarted, and its requests must end. | `late_resume_ends_live_take` |
-| A proxy's reset | The proxy ended the connection, and the request must stay. | The client died with bytes unread, which resets it too. | |
+| A proxy's reset | The proxy ended the connection, and the request must stay. | The client died with bytes unread, which resets it too. | `proxy_reset_loses_item --way http` and `--way plain` |
 | A late copy of a waiting request | It is a copy, and the timeout runs on. | It is a repeat, whose timeout runs from its arrival. | |
-| An idle session of 0.2.0 | It reconnects to a name that was taken over, and must be turned away. | A session of 0.3.0 opens to share that name, and must be let in. | `TwinRunsTest` |
+| An idle session of 0.2.0 | It reconnects to a name that was taken over, and must be turned away. | A session of 0.3.0 opens to share that name, and must be let in. | |
 | [A false 412](bugs/new-name-gets-412.md), once memory has run out | The name was erased, and this is a late copy. | It is new, and other erased names left the same bits. Finite memory has such pairs. | `FormerNamesTest` |
 
 ## What was weighed

@@ -3,18 +3,20 @@
 **Problem.** A `lossy` spares a take that is saved, or whose client is [awaited](awaited-clients.md). A reader that has sent a take cannot see which of these holds, and a later put can still be lost.
 Two such windows are closed: [a stream that opens in a handover](bugs/handover-misses-late-stream.md), and [a parked take in a failover](bugs/failover-loses-parked-take.md).
 
+Since 0.6.0 the reader can see it: a take counts from its [receipt](stay-and-receipts.md). The proof below is why nothing earlier can be promised.
+
 ## What remains
 
 In each row, a put comes at time 0, and the servers that run get the same input in both runs until time T. In the second run nobody wants the item, so promise 5 makes the put complete by some bound.
-Let T be past that bound, and the first run loses the item. So some timer must decide, and only its length can be chosen. `UnheardTakeTest` has both runs of each row, and expects the first to fail.
+Let T be past that bound, and the first run loses the item. So some timer must decide, and only its length can be chosen. `UnheardTakeTest` has both runs of each row. The put completes, and the reader can tell that its take did not count.
 
 | Window | In one run | In the other | Waits |
 |---|---|---|---|
 | A paused server | A take lies in its socket until T. | The socket is empty. | Not at all |
-| A failover as a change adds a `lossy` | A take waited at the old port, which saves none, and is repeated at T. | No take was sent. | [1 s](bugs/failover-as-lossy-is-added.md) |
+| A failover just before a change adds a `lossy` | A take waited at the old port, which saves none, and is repeated at T. | No take was sent. | Not at all; [1 s](bugs/failover-as-lossy-is-added.md) in 0.5.0 |
 | A redirect | The reader has sent a take, and its network stalls until T. | It has died. | 10 s |
 | An expired token | The reader gets its next token at T. | It gets none, and the old one may take no item. | 10 s |
-| A gap | Take 2 has come, and take 1 comes at T. | Take 1 is never sent. | 2 s each, and 4 s for those that overlap |
+| A gap | Take 2 has come, and take 1 comes at T. | Take 1 is never sent. | Not at all; 2 to 4 s in 0.5.0 |
 
 The same holds for a high put and a low one.
 
@@ -52,4 +54,4 @@ Each was built on the engine, run in the simulator, and undone. The timed takes 
 | A client whose token has expired is awaited for its take's timeout. | A put completed 120 s after the expiry, and a timed one heard `unknown`. A take without a timeout gained nothing. | Failed: a reader without access stops the writers. |
 | The same, but timed puts are refused after 10 s. | They were, though a put at a `lossy` always has a step. One without a timeout waited as long as before. | Failed likewise. |
 | The old part logs the timeout of a take that crosses the redirect, and its successor waits so long. | It worked only between the freeze and the export of the clients. Later, and in a handover, the wait stayed at 10 s, and once the old part was gone the write threw. Where it worked, a reader that never returned held a put for 120 s. | Failed: the old leader has no log to write to, and the successor cannot see the reader die. A relay of the whole stream to the successor was not built. |
-| Old ports save from before the pause, under a leader that has led for a lease. | After one failover the take got its item at once. One that was sent between two failovers still had only its second. | It helps, and is **left to build** in the cluster. It needs an order that 0.4.0 lacks, and a way back for a change that is called off. A change would wait up to 10 s for a new leader. |
+| Old ports save from before the pause, under a leader that has led for a lease. | After one failover the take got its item at once. One that was sent between two failovers still had only its second. | It helps, and [0.6.0 has it](stay-and-receipts.md#rules), logged and without the wait for a new leader. |

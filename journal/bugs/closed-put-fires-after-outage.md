@@ -12,11 +12,11 @@
 
 **Test.** `ForwardingTest.aWithdrawalOutlastsTheTimeoutOfItsRequest`.
 
-**Still open: `--stalled forwarder`.** There the client closes while its own server stands still. Take two runs with the same saved request, pause and close. In the
+**Not a bug: `--stalled forwarder`.** There the client closes while its own server stands still. Take two runs with the same saved request, pause and close. In the
 first the client has called its request off. In the second it gave up on the silence, and its repeat is still on its way. Until that arrives the servers get the same
 input in both, so they do the same. The first run needs a withdrawal. In the second, one lets a fault erase a saved request, so that a `lossy` loses an item.
-A delay does not help, since the repeat may take longer, and no timer may decide whether an item is lost.
+A delay does not help, since the repeat may take longer.
 
-The promises choose: a saved request ends by a close only "to a live server", and a server's failure withdraws nothing. So this variant asks for what they forbid.
-`spec/waiting.pml` fails without its rule `LIVE_CLOSE`, and `WaitingTest.aServerThatWakesToClosedSocketsWithdrawsNothing` demands the opposite of the variant.
+The promises choose: a saved request ends by a close only "to a live server", and a server's failure withdraws nothing. So this variant now expects the put to fire.
+`spec/waiting.pml` fails without its rule `LIVE_CLOSE`, and `WaitingTest.aServerThatWakesToClosedSocketsWithdrawsNothing` demands the same.
 A client that must be sure calls `resume`.

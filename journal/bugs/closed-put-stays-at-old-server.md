@@ -9,3 +9,5 @@
 **Left.** That resume ends the sessions that share the name, and a writer that only shares it has no such means. Release 0.4.0 has no other way past an upload. Nor does it log whose a request is.
 
 **Tests.** `test_closing_a_named_writer_resumes_if_the_server_cannot_withdraw`, and the script, which needs a build of 0.4.0.
+
+**Since 0.6.0** no server of 0.4.0 can run beside this release, so that path and its script are gone.

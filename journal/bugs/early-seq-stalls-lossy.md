@@ -11,3 +11,5 @@
 **Failed attempt.** Removing the rule lost an item past a take that had only been overtaken by its successor, which `OutcomesTest` rightly refused.
 
 **Test.** `DurableWaitingTest.oneInThoseOfAClientThatIsThereHoldsThemForTwoSeconds`.
+
+**Since 0.6.0** no step waits for a gap at all: see [receipts](../stay-and-receipts.md).

@@ -4,14 +4,10 @@
 
 **Cause.** The old port saves no requests until the change freezes it. A leader that was elected just before that had none to save, and the new `lossy` lost at once.
 
-**Fix.** If that leader inherited the port less than a second ago, it logs a note that names no client. No step of the successor relies on an absence there for a second.
+**Fix.** The old port [saves from the start of the change](../stay-and-receipts.md#rules), and so does each later leader.
 
-**Cost.** That second, only after such a change of leader. Release 0.4.0 keeps the note and ignores it.
+**Replaced.** In 0.5.0, a leader that was under a second old made the successor wait a second for anyone. A reader that needed longer still lost its item.
 
-**Failed attempt.** A port first counted as inherited if it began at the time of the election. `ChangeTest` showed that a new one can too.
+**Left.** A take that a failover erased before the change began. It had [no receipt](../unheard-takes.md).
 
-**Not chosen.** A whole lease would hold a tap's writers for 10 s after a failover. Awaiting only the known clients would miss a new one.
-
-**Left.** A reader that needs longer (`UnheardTakeTest`, expected to fail). See the [attempts](../unheard-takes.md#attempts).
-
-**Test.** `SentAwayTest.aReaderHasASecondToRepeatAnErasedTake`.
+**Tests.** `ReceiptsTest.aChangeThatAddsALossySavesFromItsStart` and `ChangeUnderFaultsTest.aChangeThatAddsALossySavesTakesFromItsStart`.

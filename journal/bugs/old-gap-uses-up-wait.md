@@ -8,4 +8,4 @@
 
 **Not chosen.** With a lease for each gap, any reader that skips a seq would stop a broadcast for 10 s.
 
-**Tests.** `DurableWaitingTest.aGapHasItsTwoSecondsThoughAnotherStaysOpen` and `gapsThatOverlapHoldAStepForFourSecondsInAll`.
+**Since 0.6.0** no step waits for a gap, since a take behind one has no [receipt](../stay-and-receipts.md) (`ReceiptsTest.aTakeBehindAGapHasNoReceiptAndHoldsNoStep`).

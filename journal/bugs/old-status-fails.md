@@ -13,3 +13,5 @@ and a program that reads these documented fields through its libraries breaks. U
 **What was done.** This release's commands ignore unknown fields, so it cannot recur (`ClusterOptionTest`).
 
 **Since 0.4.0**, neither is served. Later commands give each call an id, so a call from gRPC's Java library without one is told to use the servers' release.
+
+**Since 0.6.0** command lines before 0.4.0 are not served, and the script is gone.

@@ -6,3 +6,5 @@
 - **A second cause.** Above 1 MiB the script failed without a reset too. The Java library kept further puts until it had answers, so no server knew of them. It now sends them all where `Opened.saves_requests` is set, unless the cluster has no room.
 - **Cost.** A library that dies amid its repeats holds such steps for 10 s. A blocked Java writer at such a port keeps its whole window in the server, as the other libraries do.
 - **Tests.** `proxy_reset_passes_priority`, `SentAwayTest.aStreamIsBackOnlyWithTheLastOfItsRepeats` and `FlightTest.noPutIsHeldBackWhereItCouldBePassed`.
+
+**Since 0.6.0** a named writer's puts [stay](../stay-and-receipts.md) through the reset, so only an expired token needs the first fix.

@@ -9,3 +9,5 @@
 **Fix.** The record of the withdrawal has a note of a new kind, `REDIALLING`. Whoever opens the port next waits a second, also after a crash. Release 0.4.0 keeps the note and ignores it.
 
 **Tests.** `proxy_reset_loses_item --way purge` and `--way stop`, and `SentAwayTest.aReaderHasASecondToRepeatAnErasedTake`. Without the fix, `--way stop` fails only if the handover beats the reader.
+
+**Since 0.6.0** there is no such wait. The requests [stay](../stay-and-receipts.md) (`StayTest.aTakeStaysThroughAResetAndUpkeep`).

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.cluster.api.Undeploy;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.engine.PartReport;
+import dev.tidelock.engine.Session;
 import dev.tidelock.model.PlacementRule;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +62,35 @@ class ChangeUnderFaultsTest {
             cluster.deploy("feed", row.formatted(tenfold, "sync"));
 
             assertThat(List.of(out.take(), out.take())).containsExactly("30", "40");
+        }
+    }
+
+    /** The change is refused, so it never gets as far as closing the old ports. */
+    @Test
+    void aChangeThatAddsALossySavesTakesFromItsStart() {
+        try (TestCluster cluster = TestCluster.start(directory, "a1")) {
+            cluster.deploy("tap", "main(in, out, a, b) { sync(in, out) fifo1(a, b) }");
+            new TestClient(cluster, "tap", "a").put(1);
+            CompletableFuture<Long> receipt = new CompletableFuture<>();
+            var reader = new TestClient.Listener() {
+                @Override
+                public void savedThrough(long seq) {
+                    if (seq > 0) {
+                        receipt.complete(seq);
+                    }
+                }
+            };
+            leader(cluster, cluster.shardOf("tap", "out").id())
+                    .submit(
+                            0,
+                            engine -> engine.open("tap", "out", "reader", false, reader)
+                                    .take(1, Session.NO_TIMEOUT));
+
+            assertThat(failure(() -> cluster.deploy("tap", "main(in, out) { lossy(in, out) }"))
+                            .kind())
+                    .isEqualTo(ClusterException.Kind.REFUSED);
+
+            assertThat(receipt).succeedsWithin(TestCluster.PATIENCE).isEqualTo(1L);
         }
     }
 

@@ -93,6 +93,17 @@ class ForwardingTest {
     }
 
     @Test
+    void stayIsRefusedWhileALeaderMayBeOfAReleaseThatIgnoresIt() throws Exception {
+        entry.level = 2;
+
+        Answer answer = http.post("put", PUT.replace("}", ", 'stay': true}"));
+
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.field("error")).contains("upgrade --finish");
+        assertThat(leader.shard.heard).isEmpty();
+    }
+
+    @Test
     void aWithdrawalFollowsTheLeadUntilItIsSaved() throws Exception {
         try (var _ = http.write(Http.rawPost("put", PUT))) {
             expectPut(leader);

@@ -16,6 +16,7 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.engine.Door;
 import dev.tidelock.model.Operation;
+import dev.tidelock.model.Release;
 import dev.tidelock.net.ServerLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ final class StubMember implements Member, Directory {
     final CompletableFuture<ServerLoop> loop = new CompletableFuture<>();
     volatile Door door = Door.OPEN;
     volatile String clusterId = "home";
+    volatile int level = Release.newestLevel();
     volatile boolean catalogAnswers = true;
     volatile @Nullable StubMember believedLeader = this;
 
@@ -199,6 +201,11 @@ final class StubMember implements Member, Directory {
     @Override
     public String clusterId() {
         return clusterId;
+    }
+
+    @Override
+    public int level() {
+        return level;
     }
 
     @Override

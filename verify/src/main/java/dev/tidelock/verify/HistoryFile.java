@@ -99,7 +99,8 @@ final class HistoryFile {
         Outcome outcome = line.hasNonNull("outcome") ? word(line, "outcome", Outcome.values()) : Outcome.UNKNOWN;
         boolean answered = outcome != Outcome.UNKNOWN;
         // An unknown outcome takes a receipt back, and so may the end of a connection unless the request stays.
-        boolean keepsReceipt = answered || (!line.hasNonNull("outcome") && line.path("stay").booleanValue());
+        boolean keepsReceipt =
+                answered || (!line.hasNonNull("outcome") && line.path("stay").booleanValue());
         return new Call(
                 word(line, "op", Operation.values()),
                 text(line, "port"),
@@ -111,7 +112,7 @@ final class HistoryFile {
                 outcome,
                 line.hasNonNull("step") ? line.get("step").asText() : null,
                 line.path("confirm").booleanValue(),
-keepsReceipt && line.hasNonNull("savedNs") ? integer(line, "savedNs") : Call.NEVER);
+                keepsReceipt && line.hasNonNull("savedNs") ? integer(line, "savedNs") : Call.NEVER);
     }
 
     private static Value value(ByteString json, boolean opaque) {

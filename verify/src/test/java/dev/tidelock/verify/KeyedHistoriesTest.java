@@ -60,7 +60,8 @@ class KeyedHistoriesTest {
                         nowNs + 1,
                         Outcome.COMPLETED,
                         "" + nowNs,
-                        parts[0].endsWith("!")));
+                        parts[0].endsWith("!"),
+                        Call.NEVER));
             }
         }
         return checker.check();

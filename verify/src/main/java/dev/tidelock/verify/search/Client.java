@@ -58,7 +58,8 @@ public final class Client {
         arrivalBoundNs = boundNs;
         long unblockedNs = Long.MIN_VALUE;
         for (Op op : ops.values()) {
-            long arrivedNs = op.uncertain() ? Long.MAX_VALUE : Math.min(op.savedNs, LongMath.saturatedAdd(op.askedNs, boundNs));
+            long arrivedNs =
+                    op.uncertain() ? Long.MAX_VALUE : Math.min(op.savedNs, LongMath.saturatedAdd(op.askedNs, boundNs));
             op.waitingFromNs = Math.max(arrivedNs, unblockedNs);
             if (op.refused) {
                 if (op.waitingFromNs <= waitingUntilNs(op)) {

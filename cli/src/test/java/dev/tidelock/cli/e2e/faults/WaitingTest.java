@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import dev.tidelock.cli.e2e.Cli;
 import dev.tidelock.cli.e2e.TestCluster;
 import dev.tidelock.client.Outcome;
@@ -176,7 +177,16 @@ class WaitingTest {
     }
 
     @Test
-    void otherwiseItLastsForAWholeLease() throws Exception {
+    void withStayItWaitsOnAndItsItemIsKept() throws Exception {
+        startReader("--stay").destroyForcibly().waitFor();
+        Thread.sleep(1_000);
+
+        assertThat(outcome("put", request("in", 1, 60_000, "precious"))).isEqualTo("completed");
+        assertThat(value(request("out", 1, 0, ""))).isEqualTo("precious");
+    }
+
+    @Test
+    void aDeathAtNoLiveServerLeavesItAWholeLease() throws Exception {
         Process reader = startReader();
         for (String server : ALL) {
             cluster.pause(server);
@@ -189,8 +199,9 @@ class WaitingTest {
         assertThat(Duration.ofNanos(System.nanoTime() - wokenNanos)).isGreaterThanOrEqualTo(LEASE);
     }
 
-    private Process startReader() throws IOException, InterruptedException {
-        Process reader = cluster.cli().launch("take", "tap/out", "--client", client);
+    private Process startReader(String... options) throws IOException, InterruptedException {
+        String[] words = {"take", "tap/out", "--client", client};
+        Process reader = cluster.cli().launch(ObjectArrays.concat(words, options, String.class));
         try {
             awaitSaved("out");
             return reader;
