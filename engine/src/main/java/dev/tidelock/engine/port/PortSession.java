@@ -427,6 +427,7 @@ public final class PortSession implements Session {
         if (lane != null) {
             // A forwarder gives up soon after the timeout. If that ended a long search, no repeat would get an outcome.
             detached = lane.port.savesRequests() || (hasTicket() && lane.timeouts.isClosing(this));
+            detached &= bearer == null || !context.host.door().isRevoked(bearer.id());
         }
         ClientLane left = lane;
         disconnect(true);

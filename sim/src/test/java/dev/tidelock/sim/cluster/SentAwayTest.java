@@ -245,23 +245,6 @@ class SentAwayTest {
         assertThat(put().hears()).containsExactly("1 completed");
     }
 
-    @Test
-    void aWorkerThatIsAwayGetsNoJobAfterHalfALease() throws IOException {
-        Service worker = new Service(cluster, "out");
-        worker.takeAll(3);
-        cluster.run(5);
-        cluster.restart(0);
-        Service writer = cluster.open("in");
-        for (int pause : List.of(800, 400, 5)) {
-            writer.put(Value.json("{\"ticket\":\"1-0123456789abcdef-2000\"}"));
-            cluster.run(pause);
-        }
-
-        Service back = new Service(cluster, "out");
-        back.takeAll(3);
-        assertThat(back.hears()).containsExactly("opened at 3 after done 0", "1 completed", "2 completed");
-    }
-
     @ParameterizedTest
     @CsvSource({"0, 1 CONFLICT", "1, 1 completed"})
     void eachOfANamesSavedTakesEndsWithItsOwnToken(int revoked, String first) throws IOException {

@@ -132,6 +132,15 @@ class StayTest {
     }
 
     @Test
+    void theCloseThatARevocationCausesEndsItAtOnce() {
+        Service reader = take(true, NO_TIMEOUT);
+        cluster.host(0).machine.revokedToken = 77;
+        reader.session.close();
+
+        assertThat(takeWaits()).isFalse();
+    }
+
+    @Test
     void aTakeThatIsNotSavedDoesNotStay() {
         cluster = new Lockstep("(in, out) { sync(in, out) }", "in=0 out=0");
         take(true, NO_TIMEOUT).session.close();

@@ -275,11 +275,12 @@ class TrueRefusalsTest {
 
                 writer.session.put(1, item(1), 0);
                 cluster.run(pause);
+                assertThat(writer.hears()).containsExactly("1 completed");
                 ask.accept(1);
                 cluster.run(50);
-                writer.session.put(1, item(1), 0);
+                writer.session.put(2, item(2), 0);
 
-                assertThat(writer.hears()).endsWith("1 completed");
+                assertThat(writer.hears()).containsExactly("2 completed");
                 assertThat(partner.hears()).containsExactly("1 completed");
             }
         }
