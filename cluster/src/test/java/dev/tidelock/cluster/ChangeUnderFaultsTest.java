@@ -86,7 +86,7 @@ class ChangeUnderFaultsTest {
                             engine -> engine.open("tap", "out", "reader", false, reader)
                                     .take(1, Session.NO_TIMEOUT));
 
-            assertThat(failure(() -> cluster.deploy("tap", "main(in, out) { lossy(in, out) }"))
+            assertThat(failure(() -> cluster.deploy("tap", "import reo.lossy; main(in, out) { lossy(in, out) }"))
                             .kind())
                     .isEqualTo(ClusterException.Kind.REFUSED);
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidelock.engine.Bearer;
 import dev.tidelock.engine.Opening;
 import dev.tidelock.engine.Session;
-import dev.tidelock.model.Value;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
