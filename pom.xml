@@ -22,6 +22,7 @@
     <module>verify</module>
     <module>bench</module>
     <module>sim</module>
+    <module>sim-cluster</module>
     <module>cli</module>
   </modules>
 

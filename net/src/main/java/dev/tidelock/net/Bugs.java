@@ -1,6 +1,7 @@
 package dev.tidelock.net;
 
 import com.google.common.base.Ascii;
+import dev.tidelock.net.environment.PerServer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,17 +14,20 @@ public final class Bugs {
 
     private static final Logger LOG = LoggerFactory.getLogger(Bugs.class);
     private static final int MOST_CHARACTERS = 200;
-    private static final AtomicLong COUNT = new AtomicLong();
-    private static volatile @Nullable String latest;
+    private static final PerServer<Bugs> OF_SERVER = new PerServer<>(Bugs::new);
+
+    private final AtomicLong count = new AtomicLong();
+    private volatile @Nullable String latest;
 
     private Bugs() {}
 
     /** {@code what} is a sentence without its full stop. Anyone who may ask for the status can read it. */
     public static void report(String what, Throwable thrown) {
+        Bugs met = OF_SERVER.get();
         // The throwable's message may quote an item, so only the log has it.
-        latest = Ascii.truncate(what, MOST_CHARACTERS, "...") + " ("
+        met.latest = Ascii.truncate(what, MOST_CHARACTERS, "...") + " ("
                 + thrown.getClass().getSimpleName() + ")";
-        COUNT.incrementAndGet();
+        met.count.incrementAndGet();
         LOG.error("{}. {}", what, MARK, thrown);
     }
 
@@ -43,11 +47,11 @@ public final class Bugs {
     }
 
     public static long count() {
-        return COUNT.get();
+        return OF_SERVER.get().count.get();
     }
 
     /** Null if there has been none. */
     public static @Nullable String latest() {
-        return latest;
+        return OF_SERVER.get().latest;
     }
 }

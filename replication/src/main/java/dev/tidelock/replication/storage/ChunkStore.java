@@ -9,6 +9,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidelock.net.environment.PerServer;
 import dev.tidelock.replication.Chunks;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,9 +41,9 @@ public final class ChunkStore implements Closeable {
     private static final int BLOCK_BYTES = 128 << 10;
 
     /** Shared, since a closed store may still be writing a draft beside its successor. */
-    private static final AtomicLong DRAFTS = new AtomicLong();
+    private static final PerServer<AtomicLong> DRAFTS = new PerServer<>(AtomicLong::new);
 
-    private final long number = DRAFTS.incrementAndGet();
+    private final long number = DRAFTS.get().incrementAndGet();
     private final Striped<Lock> drafting = Striped.lock(64);
     private final Disk disk;
     private final Path directory;
@@ -82,7 +83,7 @@ public final class ChunkStore implements Closeable {
     public HashCode put(byte[] content) throws IOException {
         HashCode hash = nameOf(content);
         requireOpen();
-        Path draft = directory.resolve(DRAFT + "%019d".formatted(DRAFTS.incrementAndGet()));
+        Path draft = directory.resolve(DRAFT + "%019d".formatted(DRAFTS.get().incrementAndGet()));
         try {
             try (Disk.File file = disk.openToWrite(draft)) {
                 file.write(0, ByteBuffer.wrap(content));

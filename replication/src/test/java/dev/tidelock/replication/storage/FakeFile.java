@@ -22,6 +22,9 @@ final class FakeFile {
     /** The smallest size since it was last saved. */
     private int cutTo;
 
+    /** Nothing is saved from here on, which spares each sync a pass over the rest. */
+    private int zerosFrom;
+
     FakeFile(int pageBytes, long bornMicros) {
         this.bornMicros = bornMicros;
         this.pageBytes = pageBytes;
@@ -60,13 +63,15 @@ final class FakeFile {
     /** Saves the size and each dirty page if it has luck. The pages are clean afterwards in any case, as on Linux. */
     void flush(BooleanSupplier luck) {
         if (luck.getAsBoolean()) {
-            Arrays.fill(saved, cutTo, saved.length, (byte) 0);
+            Arrays.fill(saved, cutTo, Math.max(cutTo, zerosFrom), (byte) 0);
+            zerosFrom = cutTo;
             savedSize = size;
             cutTo = size;
         }
         dirtyPages.stream()
                 .filter(_ -> luck.getAsBoolean())
                 .forEach(page -> System.arraycopy(cached, page * pageBytes, saved, page * pageBytes, pageBytes));
+        zerosFrom = Math.max(zerosFrom, dirtyPages.length() * pageBytes);
         dirtyPages.clear();
     }
 
@@ -91,5 +96,6 @@ final class FakeFile {
     void flipBit(int position) {
         cached[position] ^= 0x40;
         saved[position] ^= 0x40;
+        zerosFrom = Math.max(zerosFrom, position + 1);
     }
 }

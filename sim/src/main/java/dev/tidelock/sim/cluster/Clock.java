@@ -1,16 +1,19 @@
 package dev.tidelock.sim.cluster;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Simulated time, and everything that is due to happen. */
 public final class Clock {
     public static final long MILLISECOND = 1_000_000;
 
-    private record Event(long nanos, long order, Runnable work) {}
+    private record Event(long nanos, long order, Runnable work) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return nanos != other.nanos ? Long.compare(nanos, other.nanos) : Long.compare(order, other.order);
+        }
+    }
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nanos;
     private long order;
 

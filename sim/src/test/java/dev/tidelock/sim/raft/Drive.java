@@ -1,13 +1,13 @@
 package dev.tidelock.sim.raft;
 
 import dev.tidelock.replication.storage.CopyFolder;
-import dev.tidelock.replication.storage.Disk;
 import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.replication.storage.FakeDisk.Fault;
 import dev.tidelock.replication.storage.Seal;
+import dev.tidelock.sim.machine.Folders;
+import dev.tidelock.sim.machine.Memory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -68,23 +68,8 @@ final class Drive {
 
     Map<Path, byte[]> backUp(String group) {
         Map<Path, byte[]> files = new TreeMap<>();
-        withoutFaults(() -> read(GROUPS.resolve(group), files));
+        withoutFaults(() -> files.putAll(Folders.read(disk, GROUPS.resolve(group))));
         return files;
-    }
-
-    private void read(Path path, Map<Path, byte[]> files) throws IOException {
-        Disk.Kind kind = disk.kind(path);
-        if (kind == Disk.Kind.DIRECTORY) {
-            for (Path child : disk.list(path)) {
-                read(child, files);
-            }
-        } else if (kind == Disk.Kind.FILE) {
-            try (Disk.File file = disk.openToRead(path)) {
-                ByteBuffer content = ByteBuffer.allocate((int) file.size());
-                file.read(0, content);
-                files.put(path, content.array());
-            }
-        }
     }
 
     void replace(String group, Replacement how, Map<Path, byte[]> backup) {
@@ -98,13 +83,7 @@ final class Drive {
     }
 
     private void restore(String group, Map<Path, byte[]> files) {
-        withoutFaults(() -> {
-            disk.delete(GROUPS.resolve(group));
-            for (Map.Entry<Path, byte[]> file : files.entrySet()) {
-                disk.ensureDirectory(file.getKey().resolve("..").normalize());
-                disk.replace(file.getKey(), file.getValue());
-            }
-        });
+        withoutFaults(() -> Folders.replace(disk, GROUPS.resolve(group), files));
     }
 
     void flipBit(String group) {

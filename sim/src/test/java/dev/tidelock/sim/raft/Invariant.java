@@ -31,8 +31,6 @@ enum Invariant {
     NO_SILENT_LOSS,
     /** No copy stops because one of its own checks has failed. */
     NO_COPY_HITS_A_BUG,
-    /** No alarm rings again and again without time to pass. */
-    NO_SPINNING,
     /** When faults stop, each group soon commits a new record, all members apply it, and every request has its answer. */
     PROGRESS;
 

@@ -1,8 +1,7 @@
 package dev.tidelock.sim.raft;
 
-import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
-
 import dev.tidelock.net.Loop;
+import dev.tidelock.sim.machine.Bell;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * hands to others arrives later still, as if it had been slow at its end.
  */
 final class Threads implements Loop {
-    private static final long CYCLE_NANOS = 10_000;
-    private static final int SPINS_ALLOWED = 1000;
-
     private final World world;
     private final Runnable onIdle;
     private final Lane loop = new Lane(0, false);
@@ -87,7 +83,7 @@ final class Threads implements Loop {
 
     @Override
     public Alarm alarm(Runnable action) {
-        return new Bell(action);
+        return new Bell(world.clock, this::isDead, () -> execute(action));
     }
 
     private final class Lane implements Executor {
@@ -156,50 +152,6 @@ final class Threads implements Loop {
             } else if (unfinished == 0 && !dead) {
                 onIdle.run();
             }
-        }
-    }
-
-    private final class Bell implements Alarm {
-        private final Runnable action;
-        private long atNanos = NEVER;
-        private long lookNanos = NEVER;
-        private long rungNanos;
-        private int spins;
-        private boolean closed;
-
-        Bell(Runnable action) {
-            this.action = action;
-        }
-
-        @Override
-        public void set(long nanos) {
-            atNanos = nanos;
-            long dueNanos = Math.max(nanos, nowNanos() + CYCLE_NANOS);
-            if (dueNanos < lookNanos) {
-                lookNanos = dueNanos;
-                world.clock.at(dueNanos, this::look);
-            }
-        }
-
-        private void look() {
-            if (closed || dead || nowNanos() != lookNanos) {
-                return;
-            }
-            lookNanos = NEVER;
-            if (nowNanos() < atNanos) {
-                set(atNanos);
-                return;
-            }
-            spins = nowNanos() - rungNanos < MILLISECOND / 10 ? spins + 1 : 0;
-            Invariant.NO_SPINNING.require(spins < SPINS_ALLOWED, "an alarm has rung %d times in a row", spins);
-            rungNanos = nowNanos();
-            atNanos = NEVER;
-            execute(action);
-        }
-
-        @Override
-        public void close() {
-            closed = true;
         }
     }
 }

@@ -3,18 +3,15 @@ package dev.tidelock.sim.raft;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 
 import dev.tidelock.sim.cluster.Clock;
-import java.util.ArrayList;
-import java.util.List;
+import dev.tidelock.sim.machine.Dice;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** What all parts of one run share. */
-final class World {
+final class World extends Dice {
     final Clock clock = new Clock();
-    final SplittableRandom random;
     final Mix mix;
     final Network network = new Network(this);
     final Map<String, Server> servers = new TreeMap<>();
@@ -30,24 +27,9 @@ final class World {
     private final boolean tracing;
 
     World(long seed, boolean tracing) {
+        super(seed);
         this.tracing = tracing;
-        random = new SplittableRandom(seed);
         mix = new Mix(this);
-    }
-
-    boolean chance(double probability) {
-        return random.nextDouble() < probability;
-    }
-
-    <T> T pick(Iterable<T> choices) {
-        List<T> all = new ArrayList<>();
-        choices.forEach(all::add);
-        return all.get(random.nextInt(all.size()));
-    }
-
-    /** Up to so many milliseconds, with each order of magnitude from a thousandth of that as likely as the next. */
-    long span(long maxMillis) {
-        return (long) (maxMillis * MILLISECOND * StrictMath.pow(1000, -random.nextDouble()));
     }
 
     /** Repeats the action, with pauses of up to so many milliseconds. */

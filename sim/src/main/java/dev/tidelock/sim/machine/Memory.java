@@ -1,4 +1,4 @@
-package dev.tidelock.sim.raft;
+package dev.tidelock.sim.machine;
 
 import dev.tidelock.replication.raft.Envelope;
 import dev.tidelock.replication.raft.Message;
@@ -8,14 +8,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** What a machine remembers of its process, until it loses power. */
-final class Memory implements MachineMemory {
+public final class Memory implements MachineMemory {
     private final Map<String, byte[]> groups = new HashMap<>();
 
-    void losePower() {
+    public void losePower() {
         groups.clear();
     }
 
-    boolean holds(Promise promise) {
+    public boolean holds(Promise promise) {
         return groups.values().stream()
                 .anyMatch(bytes -> Envelope.decode(bytes).message() instanceof Message.Lodge lodge
                         && lodge.promise().equals(promise));

@@ -1,0 +1,116 @@
+package dev.tidelock.sim.servers.operator;
+
+import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+import static dev.tidelock.sim.servers.world.World.require;
+
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.judge.Ledger;
+import dev.tidelock.sim.servers.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Uses one connector of a cluster that has healed, where everything must work. */
+final class Audit {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final int TRIES = 40;
+
+    private final Stage stage;
+    private final World world;
+    private final Tenant tenant;
+
+    Audit(Stage stage, Tenant tenant) {
+        this.stage = stage;
+        this.tenant = tenant;
+        world = stage.world;
+    }
+
+    /** The number of the shape that runs. */
+    int shape() {
+        for (int tries = 0; tries < TRIES; tries++, world.rest(500)) {
+            Optional<Integer> shape = tenant.describe();
+            if (shape.isPresent()) {
+                return shape.get();
+            }
+        }
+        throw new AssertionError("`describe` is never sure: " + tenant.name);
+    }
+
+    void deployIfStopped() {
+        if (stage.status().require("status").connectors().stream()
+                .noneMatch(connector -> connector.name().equals(tenant.name))) {
+            deployFreely();
+        }
+    }
+
+    /** A change that no rule refuses. */
+    void deployFreely() {
+        tenant.deploy(Shape.FREE, true).require("deploy");
+    }
+
+    void endClients() {
+        tenant.clients.forEach(Client::stop);
+        for (Client client : tenant.clients) {
+            require(client.endsWithin(PATIENCE), "an operation never gets its outcome: " + client);
+            client.requireNoComplaint();
+        }
+    }
+
+    /** Puts a last item, and takes all. Returns those before it. */
+    List<Long> emptyQueue() {
+        long newest = stage.nextNumber();
+        CompletableFuture<Long> last = begin(Ledger.IN);
+        var reader = new Client(stage, tenant, Ledger.OUT);
+        List<Long> items = new ArrayList<>();
+        while (true) {
+            long item = complete(reader);
+            if (item > newest && item == last.join()) {
+                reader.sayDone();
+                return items;
+            }
+            items.add(item);
+        }
+    }
+
+    void crossWire() {
+        CompletableFuture<Long> put = begin(Ledger.WIRE_IN);
+        require(begin(Ledger.WIRE_OUT).join().equals(put.join()), "the wire delivers another item: " + tenant.name);
+    }
+
+    /** Once every bad item has become one. */
+    List<Long> letters() {
+        for (int tries = 0; tries < TRIES; tries++, world.sleep(250 * MILLISECOND)) {
+            Status.Reply status = stage.desk
+                    .ask("status", admin -> admin.status(new Status(tenant.name)))
+                    .require("status");
+            if (status.connectors().getFirst().buffers().stream()
+                    .anyMatch(buffer -> buffer.name().equals(Shape.BAD_WAY)
+                            && Long.valueOf(0).equals(buffer.fill()))) {
+                return tenant.listLetters().require("dead list").letters().stream()
+                        .map(letter -> Client.itemIn(letter.value()))
+                        .toList();
+            }
+        }
+        throw new AssertionError("bad items never become dead letters: " + tenant.name);
+    }
+
+    private CompletableFuture<Long> begin(String port) {
+        var item = new CompletableFuture<Long>();
+        var client = new Client(stage, tenant, port);
+        world.outside.start(port, () -> item.complete(complete(client)));
+        return item;
+    }
+
+    private long complete(Client client) {
+        var over = new CompletableFuture<Boolean>();
+        world.clock.after(
+                PATIENCE.toNanos(), () -> require(over.isDone(), "an operation never gets its outcome: " + client));
+        Optional<Long> item = client.operate(TIMEOUT);
+        over.complete(true);
+        client.requireNoComplaint();
+        return item.orElseThrow(() -> new AssertionError("a step that is enabled never fires: " + client));
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tidelock.sim.servers.operator;
+
+import com.google.common.base.CharMatcher;
+import com.google.protobuf.ByteString;
+import dev.tidelock.client.proto.Completed;
+import dev.tidelock.client.proto.Open;
+import dev.tidelock.client.proto.Puts;
+import dev.tidelock.client.proto.Request;
+import dev.tidelock.client.proto.Response;
+import dev.tidelock.client.proto.Takes;
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.memory.MemoryPlan;
+import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.model.Operation;
+import dev.tidelock.server.api.AnswerClaim;
+import dev.tidelock.server.api.ApiException;
+import dev.tidelock.server.api.Failure;
+import dev.tidelock.server.api.Outlet;
+import dev.tidelock.server.api.Requester;
+import dev.tidelock.server.security.AccessGrant;
+import dev.tidelock.sim.servers.judge.Ledger;
+import dev.tidelock.sim.servers.judge.Span;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A client of one port, with one operation at a time. It sends each to any server, as over HTTP, until it has the outcome. */
+final class Client {
+    private static final String PADDING = "x".repeat(40_000);
+    private static final Duration SILENCE = Duration.ofSeconds(2);
+
+    private final Stage stage;
+    private final World world;
+    private final Tenant tenant;
+    private final String port;
+    private final String name;
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private long seq = 1;
+    private boolean stopping;
+    private boolean abandoned;
+
+    /** An answer that no client should get, unless its shard has lost something. It ends the client. */
+    private @Nullable String complaint;
+
+    Client(Stage stage, Tenant tenant, String port) {
+        this.stage = stage;
+        this.tenant = tenant;
+        this.port = port;
+        world = stage.world;
+        name = port + "-" + stage.nextNumber();
+    }
+
+    static long itemIn(String json) {
+        return Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(json.substring(0, Math.min(json.length(), 20))));
+    }
+
+    /** Works on a thread of its own, with rests of up to so long, until it is stopped. */
+    void start(long restMillis) {
+        world.outside.start(name, () -> {
+            while (!stopping && complaint == null) {
+                var _ = operate(Duration.ofNanos(world.span(1500)));
+                world.rest(restMillis);
+            }
+            ended.complete(true);
+        });
+    }
+
+    /** It still repeats an operation that may have happened. */
+    void stop() {
+        stopping = true;
+    }
+
+    void abandon() {
+        stopping = true;
+        abandoned = true;
+    }
+
+    boolean endsWithin(Duration patience) {
+        return Waiting.done(ended, patience);
+    }
+
+    void requireNoComplaint() {
+        World.require(complaint == null, "a client gets a wrong answer: " + this + ": " + complaint);
+    }
+
+    /** The item that was put or taken. Empty if the operation was refused, or was given up. */
+    Optional<Long> operate(Duration timeout) {
+        boolean puts = Ledger.operationAt(port) == Operation.PUT;
+        long item = puts ? stage.nextNumber() : 0;
+        Request.Builder request = opening();
+        if (puts) {
+            String json =
+                    world.mix.bulky && port.equals(Ledger.IN) ? "\"" + item + PADDING + "\"" : Long.toString(item);
+            request.addPuts(Puts.newBuilder().setFirstSeq(seq).addValues(ByteString.copyFromUtf8(json)));
+        } else {
+            request.addTakes(Takes.newBuilder().setFirstSeq(seq).setCount(1));
+        }
+        long sentNanos = world.clock.nanos();
+        Response response = settle(request.build(), timeout);
+        if (response == null) {
+            return Optional.empty();
+        }
+        Completed completed = response.getCompletedCount() == 0 ? null : response.getCompleted(0);
+        long moved =
+                puts || completed == null ? item : itemIn(completed.getValues(0).toStringUtf8());
+        var entry = new Ledger.Entry(
+                port,
+                name,
+                seq++,
+                moved,
+                new Span(sentNanos, world.clock.nanos()),
+                completed == null ? null : Long.toHexString(completed.getSteps(0)));
+        tenant.ledger.add(entry);
+        world.note(completed == null ? "operation is refused" : "operation completes", entry);
+        return completed == null ? Optional.empty() : Optional.of(moved);
+    }
+
+    /** Lets the cluster forget all its outcomes, if a server answers at once. */
+    void sayDone() {
+        var _ = Waiting.done(send(opening().build(), SILENCE), SILENCE);
+    }
+
+    private Request.Builder opening() {
+        return Request.newBuilder()
+                .setOpen(Open.newBuilder()
+                        .setPort(tenant.name + "/" + port)
+                        .setClient(name)
+                        .setProtocol(1))
+                .setDone(seq - 1);
+    }
+
+    private @Nullable Response settle(Request request, Duration timeout) {
+        for (boolean inDoubt = false; !abandoned && (inDoubt || !stopping); world.rest(300)) {
+            CompletableFuture<Response> answer = send(request, timeout);
+            if (!Waiting.done(answer, timeout.plus(SILENCE))) {
+                inDoubt = true;
+            } else if (answer.state() == Future.State.SUCCESS) {
+                Response response = answer.resultNow();
+                if (response.getCompletedCount() > 0
+                        || response.getNotCompleted(0).hasRefused()) {
+                    return response;
+                }
+                inDoubt = true;
+            } else {
+                Throwable thrown = answer.exceptionNow();
+                Failure failure = thrown instanceof ClusterException
+                        ? Failure.UNAVAILABLE
+                        : ApiException.from(thrown).failure();
+                if (failure != Failure.UNAVAILABLE && failure != Failure.NOT_FOUND && failure != Failure.TOO_MANY) {
+                    complaint = failure + " " + thrown;
+                    return null;
+                }
+                inDoubt |= failure == Failure.UNAVAILABLE;
+            }
+        }
+        return null;
+    }
+
+    private CompletableFuture<Response> send(Request request, Duration timeout) {
+        return stage.cluster.any().call(server -> carry(server, request, timeout));
+    }
+
+    private static Response carry(Machine.Serving server, Request request, Duration timeout) {
+        var room = new AnswerClaim(MemoryPlan.ofServer().answers, new Outlet(), () -> true, () -> {});
+        var requester = new Requester(server.thread(), room);
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> server.forwarder().carry(request, AccessGrant.OPEN, timeout, requester),
+                            server.thread())
+                    .thenCompose(Function.identity())
+                    .join();
+        } finally {
+            room.release();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return tenant.name + "/" + name + " at seq " + seq;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidelock.sim.servers.operator;
+
+import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.sim.servers.world.Cluster;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Losses past the promises. The cluster must then stop what it cannot trust, and name commands that make it go on. */
+enum Disaster implements Kind {
+    SHARD_IS_PUT_BACK,
+    CATALOG_IS_PUT_BACK,
+    ALL_FOLDERS_ARE_PUT_BACK,
+    TWO_SERVERS_ARE_LOST;
+
+    @Override
+    public int weight() {
+        return 1;
+    }
+
+    /** Whether the catalog keeps all that it had, and so can say which connectors have lost something. */
+    boolean sparesCatalog() {
+        return this == SHARD_IS_PUT_BACK;
+    }
+
+    /** Copies now what will be put back. The result strikes. */
+    Runnable prepare(Stage stage) {
+        World world = stage.world;
+        return switch (this) {
+            case SHARD_IS_PUT_BACK -> putBack(stage, Machine.folderOf(1 + world.random.nextInt(world.mix.servers)));
+            case CATALOG_IS_PUT_BACK -> putBack(stage, Machine.folderOf(Shard.CATALOG));
+            case ALL_FOLDERS_ARE_PUT_BACK -> putBack(stage, Machine.DATA);
+            case TWO_SERVERS_ARE_LOST -> () -> loseTwo(world, stage.cluster);
+        };
+    }
+
+    private static Runnable putBack(Stage stage, Path folder) {
+        Map<Machine, Map<Path, byte[]>> saved = new LinkedHashMap<>();
+        stage.cluster.machines().forEach(machine -> saved.put(machine, machine.files(folder)));
+        return () -> {
+            stage.world.trace("putting back " + folder);
+            for (Machine machine : stage.cluster.machines()) {
+                machine.kill();
+                machine.putBack(folder, saved.getOrDefault(machine, Map.of()));
+            }
+            stage.cluster.machines().forEach(Machine::start);
+        };
+    }
+
+    private static void loseTwo(World world, Cluster cluster) {
+        List<Machine> machines = new ArrayList<>(cluster.machines());
+        Collections.shuffle(machines, world.random);
+        for (Machine lost : machines.subList(0, 2)) {
+            world.trace(lost + " is lost");
+            lost.losePower();
+            cluster.retire(lost);
+        }
+        cluster.add();
+        cluster.add();
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidelock.sim.servers.operator;
+
+import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+
+import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** An operator who starts what is down, and then does only what {@code status} says, until it shows nothing wrong. */
+final class Healing {
+    private static final long PATIENCE_NANOS = 150_000 * MILLISECOND;
+
+    /** Advice is followed once it has stood for so long, since it is also given for servers that are about to answer. */
+    private static final long STEADY_NANOS = 8_000 * MILLISECOND;
+
+    private static final Pattern NAMED_RECOVERY = Pattern.compile("`recover --shard (\\d+) --from");
+
+    private final Stage stage;
+    private final World world;
+
+    Healing(Stage stage) {
+        this.stage = stage;
+        world = stage.world;
+    }
+
+    Status.Reply run() {
+        long beganNanos = world.clock.nanos();
+        long actedNanos = beganNanos;
+        while (true) {
+            stage.cluster.machines().forEach(Machine::start);
+            Answer<Status.Reply> answer = stage.status();
+            List<String> troubles = answer.reply().map(this::troubles).orElse(List.of(answer.toString()));
+            if (troubles.isEmpty()) {
+                return answer.require("status");
+            }
+            world.trace("troubles: " + troubles);
+            World.require(
+                    world.clock.nanos() - beganNanos < PATIENCE_NANOS, "the cluster does not settle: " + troubles);
+            if (answer.reply().isPresent() && stage.busy == 0) {
+                putServersInOrder(answer.reply().get());
+            }
+            if (stage.disaster != null && world.clock.nanos() - actedNanos > STEADY_NANOS) {
+                followAdvice(String.join("\n", troubles));
+                actedNanos = world.clock.nanos();
+            }
+            world.sleep(Math.clamp((world.clock.nanos() - beganNanos) / 4, 200 * MILLISECOND, 2000 * MILLISECOND));
+        }
+    }
+
+    private List<String> troubles(Status.Reply status) {
+        List<String> troubles = new ArrayList<>();
+        Stream.concat(Stream.of(status.catalog()), status.shards().stream())
+                .filter(shard -> shard.waitingFor() != null || shard.leader() == null)
+                .forEach(shard -> troubles.add("shard " + shard.id() + " waits for " + shard.waitingFor()));
+        status.servers().stream()
+                .filter(server -> !server.up() || !List.of("active", "slow").contains(server.state()))
+                .forEach(server -> troubles.add("server " + server.id() + " is "
+                        + (server.up() ? server.state() : "down: " + server.reason())));
+        for (Status.ConnectorStatus connector : status.connectors()) {
+            if (!connector.state().equals("running")) {
+                troubles.add(connector.name() + " is " + connector.state());
+            }
+            // These two ask for other servers or for takes, and block no admin call.
+            connector.problems().stream()
+                    .filter(problem ->
+                            !problem.contains("is placed at site") && !problem.contains("holds its writers back"))
+                    .forEach(problem -> troubles.add(connector.name() + ": " + problem));
+        }
+        if (status.shards().isEmpty() || status.unconfirmed() || status.unavailable() + status.underReplicated() > 0) {
+            troubles.add("some shards are missing, unconfirmed, unavailable or short of copies");
+        }
+        if (stage.busy > 0) {
+            troubles.add("a call is under way");
+        }
+        return troubles;
+    }
+
+    /** Takes back the storm's drains and demotions, and removes the servers that are gone. */
+    private void putServersInOrder(Status.Reply status) {
+        for (Status.ServerStatus server :
+                status.unavailable() > 0 ? List.<Status.ServerStatus>of() : status.servers()) {
+            String id = server.id();
+            if (stage.cluster.named(id).isEmpty()) {
+                Command.remove(stage, id);
+            } else if (server.state().equals("draining")) {
+                stage.desk.ask("drain --undo " + id, admin -> admin.drain(new Membership.Drain(id, true)));
+            } else if (server.state().equals("demoted")) {
+                stage.desk.ask("demote --undo " + id, admin -> admin.demote(new Membership.Demote(id, true)));
+            }
+        }
+    }
+
+    private void followAdvice(String advice) {
+        if (advice.contains("`adopt`")) {
+            stage.desk.ask("adopt", admin -> admin.adopt(new Membership.Adopt(true)));
+        } else if (advice.contains("`recover")) {
+            Matcher named = NAMED_RECOVERY.matcher(recover(new Membership.Recover(null, null, true, true, null)));
+            if (named.find()) {
+                recover(new Membership.Recover(Integer.parseInt(named.group(1)), stage.anyServer(), true));
+            }
+        } else {
+            for (Tenant tenant : stage.tenants) {
+                if (advice.lines()
+                        .anyMatch(line -> line.contains("undeploy") && line.matches(".*\\b" + tenant.name + "\\b.*"))) {
+                    tenant.damaged = true;
+                    tenant.undeploy(true, false);
+                }
+            }
+        }
+    }
+
+    /** Returns what the operator reads. */
+    private String recover(Membership.Recover request) {
+        Answer<Membership.Recovered> answer = stage.desk.ask(request.toString(), admin -> admin.recover(request));
+        for (Tenant tenant : stage.tenants) {
+            tenant.damaged |= answer.isUnknown()
+                    || answer.reply()
+                            .filter(reply -> reply.connectors().contains(tenant.name))
+                            .isPresent();
+        }
+        return answer.toString();
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidelock.sim.servers.operator;
+
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.model.Release;
+import dev.tidelock.sim.servers.judge.Span;
+import dev.tidelock.sim.servers.world.Cluster;
+import dev.tidelock.sim.servers.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a run's operators, clients and faults share. */
+final class Stage {
+    final World world;
+    final Cluster cluster;
+    final Desk desk;
+    final List<Tenant> tenants = new ArrayList<>();
+    final List<SavedBackup> backups = new ArrayList<>();
+
+    /** Null unless more has been lost than the promises cover. */
+    @Nullable
+    Disaster disaster;
+
+    /** How many operators and faults are at work. */
+    int busy;
+
+    boolean mayLoseDisk;
+
+    private long firstUpheavalNanos = Span.NEVER;
+    private long numbers;
+
+    Stage(World world) {
+        this.world = world;
+        cluster = new Cluster(world, Release.newestLevel() - (world.mix.beginsAtEarlierLevel ? 1 : 0));
+        desk = new Desk(world, cluster);
+        Stream.of("alpha", "beta").limit(world.mix.connectors).forEach(name -> tenants.add(new Tenant(this, name)));
+    }
+
+    /** Healing waits for its end. */
+    void inBackground(Runnable work) {
+        busy++;
+        world.outside.start("operator", () -> {
+            work.run();
+            busy--;
+        });
+    }
+
+    /** For items and clients' names. */
+    long nextNumber() {
+        return ++numbers;
+    }
+
+    Tenant anyTenant() {
+        return world.pick(tenants);
+    }
+
+    String anyServer() {
+        return world.pick(cluster.machines()).id;
+    }
+
+    Answer<Status.Reply> status() {
+        return desk.ask("status", admin -> admin.status(new Status(null)));
+    }
+
+    /** An operator is about to do what may get a sound deploy refused, such as to take a server out of use. */
+    void noteUpheaval() {
+        firstUpheavalNanos = Math.min(firstUpheavalNanos, world.clock.nanos());
+    }
+
+    boolean mayRefuse(Span call) {
+        return world.mix.faulty || firstUpheavalNanos <= call.answeredNanos();
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tidelock.sim.servers.operator;
+
+import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
+import static dev.tidelock.sim.servers.world.World.require;
+
+import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.api.Status;
+import dev.tidelock.sim.servers.judge.Ledger;
+import dev.tidelock.sim.servers.judge.Leftovers;
+import dev.tidelock.sim.servers.world.Machine;
+import dev.tidelock.sim.servers.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One run. A cluster is founded, and goes through a storm of commands, clients and faults, which may end in a disaster. It heals, is
+ * audited and is emptied. A backup from the storm may then be restored, under faults again.
+ */
+public final class Story {
+    private static final long SWEEP_PATIENCE_NANOS = 90_000 * MILLISECOND;
+    private static final int RESTORE_TRIES = 20;
+
+    private final World world;
+    private final List<BooleanSupplier> verdicts = new ArrayList<>();
+
+    public Story(World world) {
+        this.world = world;
+    }
+
+    /** Does once what needs real threads. */
+    public static void prepare() {
+        Shape.prepare();
+    }
+
+    /** From a thread of the run. */
+    public void play() {
+        world.trace(world.mix.toString());
+        var stage = new Stage(world);
+        var _ = new Healing(stage).run();
+        storm(stage);
+        var _ = new Healing(stage).run();
+        stage.tenants.forEach(tenant -> audit(stage, tenant));
+        List<Ledger> ledgers = new ArrayList<>(
+                stage.tenants.stream().map(tenant -> tenant.ledger).toList());
+        if (stage.disaster == null || stage.disaster.sparesCatalog()) {
+            stage.tenants.stream()
+                    .filter(tenant -> !tenant.damaged)
+                    .forEach(tenant -> verdicts.add(() -> {
+                        tenant.model.check();
+                        return true;
+                    }));
+        }
+        empty(stage);
+        if (stage.disaster == null && !stage.backups.isEmpty()) {
+            restore(stage, world.pick(stage.backups));
+            stage.tenants.forEach(tenant -> ledgers.add(tenant.ledger));
+            empty(stage);
+        }
+        Ledger.checkSteps(ledgers.stream());
+        stage.cluster.machines().forEach(Machine::checkForBugs);
+    }
+
+    /** After the run, since {@code verify} has threads of its own. Returns whether it could decide all. */
+    public boolean judge() {
+        return verdicts.stream()
+                .filter(verdict -> !verdict.getAsBoolean())
+                .toList()
+                .isEmpty();
+    }
+
+    private void storm(Stage stage) {
+        world.stormy = true;
+        Disaster disaster =
+                world.mix.faulty && world.chance(0.25) ? Kind.draw(world, List.of(Disaster.values())) : null;
+        stage.mayLoseDisk = disaster == null;
+        for (Tenant tenant : stage.tenants) {
+            stage.inBackground(() -> tenant.deploy(world.pick(tenant.shapes), false));
+            tenant.startClients();
+        }
+        List<Command> commands = Kind.menu(world, Command.values());
+        for (int count = 0; count < world.mix.operators; count++) {
+            whileStormy(
+                    stage,
+                    world.mix.commandEveryMillis,
+                    () -> Kind.draw(world, commands).run(stage));
+        }
+        startFaults(stage);
+        long stormNanos = world.mix.stormMillis * MILLISECOND;
+        long earlyNanos = world.random.nextLong(stormNanos);
+        world.sleep(earlyNanos);
+        Runnable strike = disaster == null ? () -> {} : disaster.prepare(stage);
+        world.sleep(stormNanos - earlyNanos);
+        world.stormy = false;
+        stage.disaster = disaster;
+        strike.run();
+        stage.tenants.forEach(tenant -> tenant.clients.forEach(Client::stop));
+    }
+
+    private void startFaults(Stage stage) {
+        if (world.mix.faulty) {
+            List<Fault> faults = Kind.menu(world, Fault.values());
+            whileStormy(
+                    stage,
+                    world.mix.faultEveryMillis,
+                    () -> Kind.draw(world, faults).strike(stage));
+        }
+    }
+
+    private void whileStormy(Stage stage, long restMillis, Runnable action) {
+        stage.inBackground(() -> {
+            for (world.rest(restMillis); world.stormy; world.rest(restMillis)) {
+                action.run();
+            }
+        });
+    }
+
+    private void audit(Stage stage, Tenant tenant) {
+        var audit = new Audit(stage, tenant);
+        boolean sound = !tenant.damaged && (stage.disaster == null || stage.disaster.sparesCatalog());
+        if (!sound) {
+            tenant.clients.forEach(Client::abandon);
+            world.sleep(5_000 * MILLISECOND);
+        } else {
+            var _ = audit.shape();
+        }
+        audit.deployIfStopped();
+        if (sound) {
+            audit.endClients();
+        }
+        var _ = audit.emptyQueue();
+        audit.crossWire();
+        List<Long> letters = audit.letters();
+        if (sound) {
+            Set<Long> dropped = tenant.ledger.balance(letters);
+            verdicts.add(() -> tenant.ledger.verify(Shape.JUDGED, dropped));
+        }
+        audit.deployFreely();
+    }
+
+    /** Undeploys and forgets everything, after which the servers must hold nothing. */
+    private void empty(Stage stage) {
+        stage.tenants.forEach(tenant -> {
+            var answer = tenant.undeploy(true, true);
+            require(
+                    answer.reply().isPresent() || answer.isNotFound(),
+                    "undeploy fails in a healthy cluster: " + answer);
+        });
+        Status.Reply status = new Healing(stage).run();
+        require(status.connectors().isEmpty(), "an undeployed connector is listed: " + status.connectors());
+        if (stage.disaster != null) {
+            // A part that a shard should not have had is kept, since it may be the last of its kind.
+            return;
+        }
+        List<Integer> shards =
+                status.shards().stream().map(Status.ShardStatus::id).toList();
+        long beganNanos = world.clock.nanos();
+        for (List<String> left;
+                !(left = Leftovers.in(stage.cluster, shards)).isEmpty();
+                world.sleep(500 * MILLISECOND)) {
+            require(world.clock.nanos() - beganNanos < SWEEP_PATIENCE_NANOS, "a part or a chunk is orphaned: " + left);
+        }
+    }
+
+    private void restore(Stage stage, SavedBackup backup) {
+        List<Tenant> originals = List.copyOf(stage.tenants);
+        stage.tenants.replaceAll(tenant -> new Tenant(stage, tenant.name));
+        if (world.chance(0.5)) {
+            world.note("restore goes to a new cluster", "");
+            stage.cluster.replaceAll();
+            var _ = new Healing(stage).run();
+            if (world.chance(0.5)) {
+                stage.tenants.forEach(tenant -> new Audit(stage, tenant).deployFreely());
+                empty(stage);
+            }
+        }
+        world.stormy = true;
+        stage.mayLoseDisk = false;
+        startFaults(stage);
+        if (world.chance(0.3)) {
+            stage.inBackground(() -> {
+                world.rest(500);
+                stage.desk.ask("restore --abandon", admin -> admin.backups().abandon(new Restore.Abandon()));
+            });
+        }
+        world.clock.after(world.random.nextLong(4_000 * MILLISECOND), () -> world.stormy = false);
+        restoreUntilDone(stage, backup);
+        var _ = new Healing(stage).run();
+        for (int i = 0; i < originals.size(); i++) {
+            auditRestored(new Audit(stage, stage.tenants.get(i)), originals.get(i), backup);
+        }
+    }
+
+    /** As the command says after an interruption: unless {@code status} lists the connectors, run it again. */
+    private void restoreUntilDone(Stage stage, SavedBackup backup) {
+        for (int tries = 1; ; tries++) {
+            try {
+                world.note("restore ends", backup.restore());
+                return;
+            } catch (ClusterException e) {
+                world.note("restore is interrupted", e);
+                world.rest(2000);
+                if (stage.status()
+                        .reply()
+                        .filter(status -> !status.connectors().isEmpty())
+                        .isPresent()) {
+                    return;
+                }
+                require(tries < RESTORE_TRIES, "a restore never works: " + e.getMessage());
+            }
+        }
+    }
+
+    private void auditRestored(Audit audit, Tenant original, SavedBackup backup) {
+        int shape = audit.shape();
+        // A change that was under way at the cut may end otherwise than it did.
+        if (original.changes.stream().noneMatch(backup.cut::overlaps)) {
+            original.sees(backup.cut, shape);
+        }
+        audit.deployIfStopped();
+        original.ledger.checkRestored(backup.cut, audit.emptyQueue());
+        audit.crossWire();
+        audit.deployFreely();
+    }
+}
