@@ -3,7 +3,9 @@ package dev.tidelock.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -66,6 +68,22 @@ public final class Deployments {
                     empty.minus(name),
                     placed,
                     totals.minus(row));
+        }
+
+        /** Most rows that are written differ from the one before only in their state. */
+        static boolean isPlacedAlike(Deployment one, Deployment other) {
+            return Stream.of(one, other).noneMatch(row -> row.isStopped() || row.state() instanceof Moving)
+                    && one.layouts().equals(other.layouts());
+        }
+
+        Derived restaged(Deployment row) {
+            return new Derived(
+                    deployed,
+                    byLayout,
+                    isUnfinished(row) ? unfinished.plus(row.name()) : unfinished.minus(row.name()),
+                    empty,
+                    byShard,
+                    totals);
         }
 
         private static boolean isUnfinished(Deployment row) {
@@ -178,9 +196,21 @@ public final class Deployments {
         if (delta.rows().isEmpty()) {
             return this;
         }
-        Derived next = derivedWithout(delta.rows().keySet());
-        for (Table.Row<Deployment> row : delta.rows().values()) {
-            next = next.plus(row.value());
+        Derived next = derived();
+        List<Deployment> placed = new ArrayList<>();
+        for (Table.Row<Deployment> written : delta.rows().values()) {
+            Deployment row = written.value();
+            Deployment before = get(row.name());
+            if (before != null && Derived.isPlacedAlike(before, row)) {
+                next = next.restaged(row);
+            } else {
+                next = before == null ? next : next.minus(before);
+                placed.add(row);
+            }
+        }
+        // Last, since a restore can give one row the layout id that another gives up.
+        for (Deployment row : placed) {
+            next = next.plus(row);
         }
         return new Deployments(table.merge(delta.table), next);
     }

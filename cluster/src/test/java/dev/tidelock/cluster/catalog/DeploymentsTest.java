@@ -24,11 +24,18 @@ class DeploymentsTest {
         var random = new Random(seed);
         Catalog catalog = Catalogs.crowd(1);
         List<Catalog> views = new ArrayList<>(List.of(catalog));
-        for (int round = 1; round <= 4000; round++) {
+        for (int round = 1; round <= 5000; round++) {
             catalog = Catalogs.edited(catalog, edit -> {
                 for (int i = random.nextInt(3); i >= 0; i--) {
                     String name = "c" + random.nextInt(random.nextBoolean() ? 30 : 5000);
-                    edit.put(anyRow(name, 8 * edit.version() + 2L * i, random));
+                    Deployment known = edit.base().deployed(name);
+                    edit.put(
+                            known != null && random.nextBoolean()
+                                    ? known.in(
+                                            random.nextBoolean()
+                                                    ? new State.Running(known.layout())
+                                                    : new Deploying.Installing(known.layout(), null))
+                                    : anyRow(name, 8 * edit.version() + 2L * i, random));
                 }
                 Pruning.review(edit);
             });

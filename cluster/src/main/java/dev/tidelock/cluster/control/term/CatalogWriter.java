@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control.term;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogMachine;
 import dev.tidelock.cluster.catalog.Definition;
@@ -9,8 +11,12 @@ import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.memory.MemoryPlan;
 import dev.tidelock.cluster.rpc.Codec;
 import dev.tidelock.cluster.rpc.Waiting;
+import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,8 +31,11 @@ public final class CatalogWriter {
     private final Supplier<Group> group;
     private final long term;
 
-    // Guarded by this.
-    private Catalog ahead;
+    /** One thread decides all the edits that have gathered. Handing a lock from caller to caller took longer than an edit does. */
+    private final Executor turns = MoreExecutors.newSequentialExecutor(Threads.VIRTUAL);
+
+    // Written only in turns.
+    private volatile Catalog ahead;
     private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
 
     public CatalogWriter(CatalogMachine machine, Supplier<Group> group, long term) {
@@ -69,25 +78,38 @@ public final class CatalogWriter {
 
     /** {@code check} is given the catalog before and after the edit. */
     private void write(Consumer<Edit> decide, BiConsumer<Catalog, Catalog> check) {
-        CompletableFuture<Void> saved;
-        synchronized (this) {
-            Edit edit = new Edit(ahead);
-            decide.accept(edit);
-            if (!edit.isEmpty()) {
-                CatalogMachine.Entry entry = edit.entry();
-                Catalog next = ahead.merge(entry.delta());
-                check.accept(ahead, next);
-                lastAppend = append(Codec.write(entry).toByteArray());
-                ahead = next;
-            }
-            saved = lastAppend;
+        try {
+            CompletableFuture.supplyAsync(() -> takeTurn(decide, check), turns)
+                    .thenCompose(saved -> saved)
+                    .get();
+        } catch (InterruptedException e) {
+            throw Waiting.interrupted();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw Waiting.failure(e);
         }
-        Waiting.result(saved);
-        shareCommittedRows();
+        if (machine.catalog().version() == ahead.version()) {
+            turns.execute(this::shareCommittedRows);
+        }
+    }
+
+    private CompletableFuture<Void> takeTurn(Consumer<Edit> decide, BiConsumer<Catalog, Catalog> check) {
+        Catalog before = ahead;
+        Edit edit = new Edit(before);
+        decide.accept(edit);
+        if (!edit.isEmpty()) {
+            CatalogMachine.Entry entry = edit.entry();
+            Catalog next = before.merge(entry.delta());
+            check.accept(before, next);
+            byte[] record = Codec.write(entry).toByteArray();
+            ahead = next;
+            lastAppend = append(record);
+        }
+        return lastAppend;
     }
 
     /** The machine decodes its own rows from the log, so the leader would otherwise keep each row twice. */
-    private synchronized void shareCommittedRows() {
+    private void shareCommittedRows() {
         Catalog committed = machine.catalog();
         if (committed.version() == ahead.version()) {
             ahead = committed;
@@ -95,7 +117,7 @@ public final class CatalogWriter {
     }
 
     /** With the edits that have yet to commit, which another server may hear of first. */
-    synchronized Catalog ahead() {
+    Catalog ahead() {
         return ahead;
     }
 

@@ -248,8 +248,8 @@ public final class Copy implements LocalCopy, ChunkHolder {
         return machine instanceof ShardMachine data ? Losses.lost(shard, data.holdings(), catalog) : List.of();
     }
 
-    public List<StoredPart> parts() {
-        return machine instanceof ShardMachine data ? data.holdings().parts() : List.of();
+    public List<StoredPart> partsOf(String connector) {
+        return machine instanceof ShardMachine data ? data.holdings().held().of(connector) : List.of();
     }
 
     public long heapBytes() {

@@ -279,7 +279,7 @@ public final class Orders {
             throw Waiting.unavailable("the copy of shard " + target.shard() + " has stopped");
         }
         return new Held(
-                copy.parts().stream()
+                copy.partsOf(target.connector()).stream()
                         .filter(part ->
                                 part.deployment() == target.deployment() && part.state() != StoredPart.State.IDLE)
                         .findAny()
