@@ -2,6 +2,7 @@ package dev.tidelock.sim.servers.judge;
 
 import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.shard.copy.Copy;
+import dev.tidelock.cluster.shard.state.ShardMachine;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
 import java.util.ArrayList;
@@ -16,8 +17,13 @@ public final class Leftovers {
         for (Machine machine : cluster.machines()) {
             Member member = machine.member();
             for (int shard : shards) {
-                if (member != null && member.copy(shard) instanceof Copy copy) {
-                    machine.program().look(copy::parts).forEach(part -> found.add(machine + " has " + part));
+                if (member != null
+                        && member.copy(shard) instanceof Copy copy
+                        && copy.machine() instanceof ShardMachine state) {
+                    machine.program()
+                            .look(state::holdings)
+                            .parts()
+                            .forEach(part -> found.add(machine + " has " + part));
                 }
                 machine.names(Machine.folderOf(shard).resolve("chunks"))
                         .forEach(chunk -> found.add(machine + " has the chunk " + chunk));

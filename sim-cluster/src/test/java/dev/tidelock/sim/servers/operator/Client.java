@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A client of one port, with one operation at a time. It sends each to any server, as over HTTP, until it has the outcome. */
@@ -40,6 +39,7 @@ final class Client {
     private final String port;
     private final String name;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final boolean stays;
     private long seq = 1;
     private boolean stopping;
     private boolean abandoned;
@@ -53,6 +53,7 @@ final class Client {
         this.port = port;
         world = stage.world;
         name = port + "-" + stage.nextNumber();
+        stays = world.chance(0.3);
     }
 
     static long itemIn(String json) {
@@ -130,7 +131,8 @@ final class Client {
                 .setOpen(Open.newBuilder()
                         .setPort(tenant.name + "/" + port)
                         .setClient(name)
-                        .setProtocol(1))
+                        .setProtocol(1)
+                        .setStay(stays))
                 .setDone(seq - 1);
     }
 
@@ -162,18 +164,25 @@ final class Client {
     }
 
     private CompletableFuture<Response> send(Request request, Duration timeout) {
-        return stage.cluster.any().call(server -> carry(server, request, timeout));
+        boolean hangsUp = world.stormy && world.mix.faulty && world.chance(0.05);
+        Duration connected = hangsUp ? Duration.ofNanos(world.span(500)) : Duration.ofDays(1);
+        return stage.cluster.any().call(server -> carry(server, request, timeout, connected));
     }
 
-    private static Response carry(Machine.Serving server, Request request, Duration timeout) {
+    /** A connection that closes withdraws the request, unless that stays. Either way, the client repeats it. */
+    private static Response carry(Machine.Serving server, Request request, Duration timeout, Duration connected) {
         var room = new AnswerClaim(MemoryPlan.ofServer().answers, new Outlet(), () -> true, () -> {});
         var requester = new Requester(server.thread(), room);
         try {
-            return CompletableFuture.supplyAsync(
+            CompletableFuture<Response> response = CompletableFuture.supplyAsync(
                             () -> server.forwarder().carry(request, AccessGrant.OPEN, timeout, requester),
                             server.thread())
-                    .thenCompose(Function.identity())
                     .join();
+            if (!Waiting.done(response, connected)) {
+                server.thread().execute(() -> response.cancel(false));
+                throw Waiting.unavailable("the client has closed its connection");
+            }
+            return response.join();
         } finally {
             room.release();
         }

@@ -31,6 +31,7 @@ class ClusterSimulationTest {
                 .containsAll(Kind.all().stream().map(Kind::event).toList())
                 .contains(
                         "disk is replaced",
+                        "file is damaged",
                         "leader is killed after a write",
                         "level is raised",
                         "power fails in a disk call",

@@ -4,12 +4,14 @@ import dev.tidelock.cluster.api.Balance;
 import dev.tidelock.cluster.api.Inspect;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Restore;
+import dev.tidelock.cluster.api.Revoke;
 import dev.tidelock.cluster.api.Top;
 import dev.tidelock.cluster.api.Trace;
 import dev.tidelock.cluster.api.Upgrade;
 import dev.tidelock.cluster.api.Why;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.model.Release;
+import dev.tidelock.net.environment.Chance;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
@@ -38,6 +40,7 @@ enum Command implements Kind {
     ADD_SERVER(1),
     REMOVE_SERVER(1),
     UPGRADE(3),
+    REVOKE(1),
     ASK_TO_RECOVER(1);
 
     private static final int MOST_SERVERS = 6;
@@ -99,6 +102,7 @@ enum Command implements Kind {
                 stage.inBackground(() -> remove(stage, server));
             }
             case UPGRADE -> upgrade(stage);
+            case REVOKE -> revoke(stage);
             case ASK_TO_RECOVER -> {
                 desk.ask(
                                 "recover unconfirmed",
@@ -121,6 +125,13 @@ enum Command implements Kind {
                 .isPresent()) {
             stage.cluster.named(server).ifPresent(stage.cluster::retire);
         }
+    }
+
+    private static void revoke(Stage stage) {
+        var request = new Revoke(Chance.uuid());
+        Answer<Revoke.Reply> answer = stage.desk.ask(request.toString(), admin -> admin.revoke(request));
+        World.require(!answer.isRefused() || stage.world.mix.beginsAtEarlierLevel, "`revoke` is refused: " + answer);
+        answer.reply().ifPresent(_ -> stage.revoked.put(request.jti(), answer.span()));
     }
 
     /** Whatever the answer is, the server must meet no bug. */

@@ -33,6 +33,9 @@ final class Desk {
     private final Cluster cluster;
     private int calls;
 
+    /** Whether the server that gets the next call dies just before it would answer, and starts again. */
+    boolean killsNextServer;
+
     Desk(World world, Cluster cluster) {
         this.world = world;
         this.cluster = cluster;
@@ -69,6 +72,13 @@ final class Desk {
         Machine machine = cluster.any();
         CompletableFuture<T> reply = machine.call(server -> request.apply(
                 counted(ClusterAdmin.class, server.member().admin().during(call))));
+        if (killsNextServer && Waiting.done(reply, Duration.ofNanos(patienceNanos))) {
+            killsNextServer = false;
+            machine.kill();
+            machine.start();
+            world.rest(3000);
+            throw Waiting.unavailable(machine + " has died");
+        }
         if (Waiting.done(reply, Duration.ofNanos(patienceNanos))
                 && reply.state() == Future.State.FAILED
                 && !(reply.exceptionNow() instanceof ClusterException)) {

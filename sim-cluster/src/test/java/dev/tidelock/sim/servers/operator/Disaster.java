@@ -1,6 +1,7 @@
 package dev.tidelock.sim.servers.operator;
 
 import dev.tidelock.cluster.catalog.Shard;
+import dev.tidelock.sim.cluster.Clock;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
@@ -16,11 +17,15 @@ enum Disaster implements Kind {
     SHARD_IS_PUT_BACK,
     CATALOG_IS_PUT_BACK,
     ALL_FOLDERS_ARE_PUT_BACK,
-    TWO_SERVERS_ARE_LOST;
+    TWO_SERVERS_ARE_LOST,
+    /** The others were cut off from them at the end, and one of the two returns after the recovery. */
+    TWO_SERVERS_ARE_GIVEN_UP;
+
+    private static final long APART_NANOS = 3_000 * Clock.MILLISECOND;
 
     @Override
     public int weight() {
-        return 1;
+        return this == SHARD_IS_PUT_BACK ? 3 : 1;
     }
 
     /** Whether the catalog keeps all that it had, and so can say which connectors have lost something. */
@@ -35,7 +40,8 @@ enum Disaster implements Kind {
             case SHARD_IS_PUT_BACK -> putBack(stage, Machine.folderOf(1 + world.random.nextInt(world.mix.servers)));
             case CATALOG_IS_PUT_BACK -> putBack(stage, Machine.folderOf(Shard.CATALOG));
             case ALL_FOLDERS_ARE_PUT_BACK -> putBack(stage, Machine.DATA);
-            case TWO_SERVERS_ARE_LOST -> () -> loseTwo(world, stage.cluster);
+            case TWO_SERVERS_ARE_LOST -> () -> lose(stage, twoOf(stage));
+            case TWO_SERVERS_ARE_GIVEN_UP -> () -> giveUp(stage, twoOf(stage));
         };
     }
 
@@ -52,11 +58,27 @@ enum Disaster implements Kind {
         };
     }
 
-    private static void loseTwo(World world, Cluster cluster) {
-        List<Machine> machines = new ArrayList<>(cluster.machines());
-        Collections.shuffle(machines, world.random);
-        for (Machine lost : machines.subList(0, 2)) {
-            world.trace(lost + " is lost");
+    private static List<Machine> twoOf(Stage stage) {
+        List<Machine> machines = new ArrayList<>(stage.cluster.machines());
+        Collections.shuffle(machines, stage.world.random);
+        return machines.subList(0, 2);
+    }
+
+    private static void giveUp(Stage stage, List<Machine> two) {
+        List<Machine> others = stage.cluster.machines().stream()
+                .filter(machine -> !two.contains(machine))
+                .toList();
+        stage.cluster.network.cut(two, others, APART_NANOS);
+        stage.cluster.network.cut(others, two, APART_NANOS);
+        stage.world.sleep(APART_NANOS / 2);
+        lose(stage, two);
+        stage.givenUp.add(two.getFirst());
+    }
+
+    private static void lose(Stage stage, List<Machine> two) {
+        Cluster cluster = stage.cluster;
+        for (Machine lost : two) {
+            stage.world.trace(lost + " is lost");
             lost.losePower();
             cluster.retire(lost);
         }

@@ -7,6 +7,8 @@ import dev.tidelock.replication.storage.FakeDisk;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,8 @@ enum Fault implements Kind {
     SPLIT(3),
     ONE_WAY_CUT(1),
     RESET_CONNECTION(3),
-    EMPTY_OR_OLD_DISK(2);
+    EMPTY_OR_OLD_DISK(2),
+    DAMAGED_FILE(1);
 
     private final int weight;
 
@@ -66,6 +69,7 @@ enum Fault implements Kind {
             case ONE_WAY_CUT -> cluster.network.cut(side, others, nanos);
             case RESET_CONNECTION ->
                 others.stream().filter(_ -> world.chance(0.6)).forEach(victim::resetConnection);
+            case DAMAGED_FILE -> damageFile(stage, victim, nanos);
             case EMPTY_OR_OLD_DISK -> replaceDisk(stage, victim, nanos);
         }
     }
@@ -106,6 +110,24 @@ enum Fault implements Kind {
             }
             return calls[0] > 0 ? FakeDisk.Fault.NONE : FakeDisk.Fault.DEAD;
         });
+    }
+
+    /** It counts as the run's one bad disk. */
+    private static void damageFile(Stage stage, Machine machine, long nanos) {
+        World world = stage.world;
+        Map<Path, byte[]> files = machine.files(Machine.folderOf(world.random.nextInt(world.mix.servers + 1)));
+        files.values().removeIf(content -> content.length == 0);
+        if (stage.mayLoseDisk && !files.isEmpty()) {
+            stage.mayLoseDisk = false;
+            Map.Entry<Path, byte[]> file = world.pick(files.entrySet());
+            world.note("file is damaged", machine + " " + file.getKey());
+            down(world, machine, machine::kill, nanos);
+            try {
+                machine.disk.flipBit(file.getKey(), world.random.nextInt(file.getValue().length));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     /** The promises cover one such disk at a time, so a run has one at most. */

@@ -3,6 +3,7 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 
 import dev.tidelock.cluster.api.Membership;
+import dev.tidelock.cluster.api.SetAside;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
@@ -46,7 +47,9 @@ final class Healing {
                 putServersInOrder(answer.reply().get());
             }
             if (stage.disaster != null && world.clock.nanos() - actedNanos > STEADY_NANOS) {
-                followAdvice(String.join("\n", troubles));
+                followAdvice(
+                        String.join("\n", troubles),
+                        answer.reply().map(Status.Reply::setAside).orElse(List.of()));
                 actedNanos = world.clock.nanos();
             }
             world.sleep(Math.clamp((world.clock.nanos() - beganNanos) / 4, 200 * MILLISECOND, 2000 * MILLISECOND));
@@ -72,6 +75,7 @@ final class Healing {
                             !problem.contains("is placed at site") && !problem.contains("holds its writers back"))
                     .forEach(problem -> troubles.add(connector.name() + ": " + problem));
         }
+        troubles.addAll(status.problems());
         if (status.shards().isEmpty() || status.unconfirmed() || status.unavailable() + status.underReplicated() > 0) {
             troubles.add("some shards are missing, unconfirmed, unavailable or short of copies");
         }
@@ -96,7 +100,12 @@ final class Healing {
         }
     }
 
-    private void followAdvice(String advice) {
+    private void followAdvice(String advice, List<SetAside> setAside) {
+        if (!setAside.isEmpty()) {
+            var request =
+                    new SetAside.Dismiss(setAside.stream().map(SetAside::id).toList());
+            stage.desk.ask(request.toString(), admin -> admin.dismiss(request));
+        }
         if (advice.contains("`adopt`")) {
             stage.desk.ask("adopt", admin -> admin.adopt(new Membership.Adopt(true)));
         } else if (advice.contains("`recover")) {
@@ -117,7 +126,11 @@ final class Healing {
 
     /** Returns what the operator reads. */
     private String recover(Membership.Recover request) {
+        stage.desk.killsNextServer = world.chance(0.3);
         Answer<Membership.Recovered> answer = stage.desk.ask(request.toString(), admin -> admin.recover(request));
+        if (answer.reply().isPresent() && !stage.givenUp.isEmpty()) {
+            stage.cluster.bringBack(stage.givenUp.removeFirst());
+        }
         for (Tenant tenant : stage.tenants) {
             tenant.damaged |= answer.isUnknown()
                     || answer.reply()

@@ -4,9 +4,12 @@ import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Release;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.sim.servers.world.Cluster;
+import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,12 @@ final class Stage {
     final Desk desk;
     final List<Tenant> tenants = new ArrayList<>();
     final List<SavedBackup> backups = new ArrayList<>();
+
+    /** By token, the call that revoked it. */
+    final Map<String, Span> revoked = new TreeMap<>();
+
+    /** Servers that seem gone for good, but return once `recover` has given them up. */
+    final List<Machine> givenUp = new ArrayList<>();
 
     /** Null unless more has been lost than the promises cover. */
     @Nullable

@@ -4,10 +4,13 @@ import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static dev.tidelock.sim.servers.world.World.require;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Leftovers;
+import dev.tidelock.sim.servers.judge.NameModel;
+import dev.tidelock.sim.servers.judge.NameModel.Meaning;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.util.ArrayList;
@@ -54,10 +57,12 @@ public final class Story {
                     }));
         }
         empty(stage);
+        requireRevoked(stage);
         if (stage.disaster == null && !stage.backups.isEmpty()) {
             restore(stage, world.pick(stage.backups));
             stage.tenants.forEach(tenant -> ledgers.add(tenant.ledger));
             empty(stage);
+            requireRevoked(stage);
         }
         Ledger.checkSteps(ledgers.stream());
         stage.cluster.machines().forEach(Machine::checkForBugs);
@@ -74,7 +79,7 @@ public final class Story {
     private void storm(Stage stage) {
         world.stormy = true;
         Disaster disaster =
-                world.mix.faulty && world.chance(0.25) ? Kind.draw(world, List.of(Disaster.values())) : null;
+                world.mix.faulty && world.chance(0.3) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
         stage.mayLoseDisk = disaster == null;
         for (Tenant tenant : stage.tenants) {
             stage.inBackground(() -> tenant.deploy(world.pick(tenant.shapes), false));
@@ -136,8 +141,24 @@ public final class Story {
         if (sound) {
             Set<Long> dropped = tenant.ledger.balance(letters);
             verdicts.add(() -> tenant.ledger.verify(Shape.JUDGED, dropped));
+            audit.deployFreely();
+        } else {
+            // The definition may be lost, and then nothing shows where its items would go.
+            var answer = tenant.deploy(Shape.FREE, true);
+            require(
+                    answer.reply().isPresent() || answer.toString().contains("--drop"),
+                    "deploy fails after a recovery: " + answer);
         }
-        audit.deployFreely();
+    }
+
+    private void requireRevoked(Stage stage) {
+        for (Machine machine : stage.disaster == null ? stage.cluster.machines() : List.<Machine>of()) {
+            Member member = machine.member();
+            require(
+                    member == null
+                            || machine.program().look(member::revokedTokens).containsAll(stage.revoked.keySet()),
+                    "a server admits a revoked token: " + machine);
+        }
     }
 
     /** Undeploys and forgets everything, after which the servers must hold nothing. */
@@ -167,13 +188,15 @@ public final class Story {
     private void restore(Stage stage, SavedBackup backup) {
         List<Tenant> originals = List.copyOf(stage.tenants);
         stage.tenants.replaceAll(tenant -> new Tenant(stage, tenant.name));
-        if (world.chance(0.5)) {
+        boolean fresh = world.chance(0.6);
+        if (fresh) {
             world.note("restore goes to a new cluster", "");
             stage.cluster.replaceAll();
+            stage.revoked.values().removeIf(call -> !call.precedes(backup.cut));
             var _ = new Healing(stage).run();
-            if (world.chance(0.5)) {
-                stage.tenants.forEach(tenant -> new Audit(stage, tenant).deployFreely());
-                empty(stage);
+            fresh = world.chance(0.6);
+            if (!fresh) {
+                tryOut(stage, backup);
             }
         }
         world.stormy = true;
@@ -189,7 +212,16 @@ public final class Story {
         restoreUntilDone(stage, backup);
         var _ = new Healing(stage).run();
         for (int i = 0; i < originals.size(); i++) {
-            auditRestored(new Audit(stage, stage.tenants.get(i)), originals.get(i), backup);
+            auditRestored(stage, stage.tenants.get(i), originals.get(i), backup, fresh);
+        }
+    }
+
+    /** An operator tries a new cluster before the restore. Its versions count as those of the old one did, so ids may coincide. */
+    private void tryOut(Stage stage, SavedBackup backup) {
+        for (Tenant tenant : stage.tenants.reversed()) {
+            new Audit(stage, tenant).deployFreely();
+            tenant.undeploy(true, world.chance(0.5) || !backup.connectors().contains(tenant.name))
+                    .require("undeploy");
         }
     }
 
@@ -213,15 +245,27 @@ public final class Story {
         }
     }
 
-    private void auditRestored(Audit audit, Tenant original, SavedBackup backup) {
+    /** In a {@code fresh} cluster, nothing was deployed before the restore. */
+    private void auditRestored(Stage stage, Tenant restored, Tenant original, SavedBackup backup, boolean fresh) {
+        var audit = new Audit(stage, restored);
         int shape = audit.shape();
+        boolean forgotten = fresh
+                && shape == NameModel.NOT_DEPLOYED
+                && restored.deploy(Shape.FREE, false).isRefused();
         // A change that was under way at the cut may end otherwise than it did.
         if (original.changes.stream().noneMatch(backup.cut::overlaps)) {
             original.sees(backup.cut, shape);
+            if (fresh && shape == NameModel.NOT_DEPLOYED) {
+                original.model.add(
+                        "restored as forgotten: " + forgotten,
+                        backup.cut,
+                        Meaning.onlyIf(state -> state.forgotten() == forgotten));
+            }
         }
         audit.deployIfStopped();
         original.ledger.checkRestored(backup.cut, audit.emptyQueue());
         audit.crossWire();
+        var _ = audit.shape();
         audit.deployFreely();
     }
 }

@@ -44,6 +44,10 @@ final class Tenant {
     private final World world;
     private boolean forgetting;
 
+    // Of the calls that take letters away. One that ends unknown stays under way.
+    private int releases;
+    private int releasesUnderWay;
+
     Tenant(Stage stage, String name) {
         this.stage = stage;
         this.name = name;
@@ -60,7 +64,9 @@ final class Tenant {
         long restMillis = world.pick(List.of(100, 400));
         start(Ledger.IN, world.mix.bulky ? 40 : restMillis);
         start(Ledger.OUT, world.pick(List.of(restMillis, 3 * restMillis, 2000L)));
-        start(Ledger.BAD, 1500);
+        if (world.chance(0.7)) {
+            start(Ledger.BAD, 1500);
+        }
         start(Ledger.WIRE_IN, restMillis);
         start(Ledger.WIRE_OUT, restMillis);
     }
@@ -123,10 +129,13 @@ final class Tenant {
         var request = new Undeploy(name, force, forget);
         if (force) {
             stage.noteUpheaval();
+            releases++;
+            releasesUnderWay++;
         }
         Answer<Undeploy.Reply> answer = stage.desk.ask(request.toString(), admin -> admin.undeploy(request));
         changes.add(answer.span());
         if (force) {
+            releasesUnderWay -= answer.isUnknown() ? 0 : 1;
             noteDrop(answer, Set.of(Ledger.IN, Ledger.BAD), Undeploy.Reply::dropped);
         }
         model.add(request + ": " + answer, answer.span(), state -> {
@@ -193,6 +202,8 @@ final class Tenant {
 
     /** Only letters of bad items, which fail again if they are retried. The others would change the order of the queue. */
     void releaseLetters(boolean retry) {
+        int releasesAtListing = releases;
+        boolean idleAtListing = releasesUnderWay == 0;
         List<String> ids = listLetters().reply().stream()
                 .flatMap(page -> page.letters().stream())
                 .filter(letter -> Shape.BAD_WAY.equals(letter.buffer()) && world.chance(0.7))
@@ -202,6 +213,8 @@ final class Tenant {
             return;
         }
         var choice = new Dead.Choice(name, ids);
+        int releasesBefore = releases++;
+        boolean alone = releasesUnderWay++ == 0 && releasesBefore == releasesAtListing && idleAtListing;
         Answer<Dead.Outcome> answer = use(
                 (retry ? "dead retry " : "dead drop ") + ids,
                 admin -> retry ? admin.retryDead(choice) : admin.dropDead(choice));
@@ -209,6 +222,14 @@ final class Tenant {
                 .ifPresent(outcome -> World.require(
                         outcome.done() + outcome.stayed() + outcome.unknown().size() <= ids.size(),
                         "more letters are accounted for than were named: " + outcome + " for " + ids));
+        releasesUnderWay -= answer.isUnknown() ? 0 : 1;
+        World.require(
+                !alone
+                        || releases > releasesBefore + 1
+                        || stage.disaster != null
+                        || answer.reply().stream()
+                                .allMatch(outcome -> outcome.unknown().isEmpty()),
+                "letters that nothing else has touched are called unknown: " + answer);
         if (!retry) {
             noteDrop(answer, Set.of(Ledger.BAD), Dead.Outcome::done);
         }

@@ -44,7 +44,12 @@ public final class Cluster {
         return machine;
     }
 
-    /** It never runs again. */
+    public void bringBack(Machine retired) {
+        machines.add(retired);
+        retired.start();
+    }
+
+    /** It starts no more. */
     public void retire(Machine machine) {
         machine.kill();
         machines.remove(machine);

@@ -329,6 +329,13 @@ final class Endpoint implements Transport, Loop {
     }
 
     @Override
+    public CompletableFuture<Boolean> isListening(String target, Duration timeout) {
+        Endpoint other = network.at(target);
+        return CompletableFuture.completedFuture(
+                other != null && !other.closed && !other.program.isDead() && isInReach(target));
+    }
+
+    @Override
     public CompletableFuture<Greeting> inquire(String target, Duration timeout) {
         var result = new CompletableFuture<Greeting>();
         greet(
