@@ -112,6 +112,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Requests that no server can tell apart](twin-runs.md): why only the client can say what a close or a late copy means.
 - [Java's futures are plain futures](plain-futures.md): no promise of order among handlers.
 - [Workers, and names that expire](workers.md): sessions for `jobs` that leave nothing behind.
+- [Confirmed retries](confirmed-retries.md): a silent worker or a poison job costs a sound job one try at most.
 
 ## The network, security and the console
 

@@ -28,6 +28,8 @@ A change that shortens the lease to under a third can therefore cost a running j
 
 ## A silent worker
 
+[Confirmed retries](confirmed-retries.md) have replaced all of this section. Its code is in [attempts](attempts/watching-silent-workers).
+
 A worker renews at a third of the lease, so a job comes back no sooner than two thirds of a lease after its worker falls silent. By then that worker's takes must be gone.
 
 | Option | Verdict |
@@ -71,7 +73,7 @@ The fullest server's `queues` pool rose to 58 MB, most of it the rows of leased 
 ## The rules as built
 
 [Patterns](../docs/patterns.md) has one in each language. It takes a job only for an idle handler, of up to 8,192, and renews each running job's lease at a third of its time.
-A handler that blocks gets a thread of its own. Each job costs its handler a round trip, so quick ones need a concurrency of hundreds for a high rate.
+A handler that blocks gets a thread of its own. A job whose lease ran out [runs by itself](confirmed-retries.md#what-the-libraries-do). Each job costs its handler a round trip, so quick ones need a concurrency of hundreds for a high rate.
 
 | The handler | The worker reports |
 |---|---|

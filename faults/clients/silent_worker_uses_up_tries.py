@@ -14,6 +14,8 @@ from harness.cluster import Cluster, Verdict, options, require, run, say
 from harness.services import command, hear, start
 
 JOBS = 100
+# The frozen worker's takes can get jobs until the server closes its connection.
+KEEPALIVE_SECONDS = 20
 SERVICE = """
 import sys, tidelock
 worker = tidelock.connect().worker("j/work", "j/result", lambda job: job.value, concurrency=int(sys.argv[1]))
@@ -31,6 +33,7 @@ def case() -> Verdict:
             hear(worker)
         time.sleep(1)
         workers[0].send_signal(signal.SIGKILL if args.control else signal.SIGSTOP)
+        frozen_at = time.monotonic()
         if args.alone:
             c.put("j/in", "w", 1, 1).check()
             time.sleep(3 * args.lease + 3)
@@ -38,7 +41,7 @@ def case() -> Verdict:
         for number in range(1, JOBS + 1):
             time.sleep(0.1)
             c.put("j/in", "w", number, number).check()
-        time.sleep(3 * args.lease + 3)
+        time.sleep(max(0, frozen_at + KEEPALIVE_SECONDS - time.monotonic()) + args.lease + 3)
         out, failed = c.drain("j/out")[0], c.drain("j/failed")[0]
     require(len(out) + len(failed) == JOBS, f"{len(out) + len(failed)} of {JOBS} jobs left")
     say(*failed[:1])

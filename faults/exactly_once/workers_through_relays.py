@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Clients behind a load balancer use a `delay`, a `join` and a `jobs` whose items go to disk, with a worker in each
 library. Servers are killed, wiped and paused during moves, changes and `dead retry`, and workers are paused and killed.
-Every item leaves once and whole, in the promised order and not early, and no attempt is given twice."""
+Every item leaves once and whole, in the promised order and not early. No ticket is given twice, and an attempt
+is given again only if it is a retry whose lease ran out."""
 
 import json
 import random
@@ -82,7 +83,10 @@ def broken_promises(log: dict[str, list[Json]], attempts: list[list[str]]) -> li
     members = [(group["key"], item) for group in values("both", "late") for item in group["items"] if item]
     late = [(item["n"], event["at"]) for event in log["c/late"] for item in event["value"]["items"] if item]
     ends = sorted((end["job"] for end in values("out")), key=itemgetter("key"))
-    last = {ticket.split("-")[0]: ticket for ticket, _ in sorted(attempts, key=lambda attempt: attempt[1])}
+    highest = {ticket.split("-")[0]: n for ticket, n in sorted(attempts, key=lambda attempt: attempt[1])}
+    last = {ticket for ticket, n in attempts if highest[ticket.split("-")[0]] == n}
+    # The top bit of a ticket's middle part says that the lease before it ran out.
+    fresh = [(ticket.split("-")[0], n) for ticket, n in attempts if n == "1" or ticket.split("-")[1] < "8"]
     checks = {
         "puts complete": all(event["outcome"] == "Completed" for events in log.values() for event in events),
         "the delay keeps items and order": values("a") == values("b"),
@@ -92,8 +96,9 @@ def broken_promises(log: dict[str, list[Json]], attempts: list[list[str]]) -> li
         "no group is early": all(at >= sent.get(number, 0) + 15 for number, at in late),
         "jobs leave once": same(values("in"), ends),
         "a key's jobs leave in order": all(a["key"] != b["key"] or a["n"] < b["n"] for a, b in pairwise(ends)),
-        "attempts are given once": len({(ticket.split("-")[0], n) for ticket, n in attempts}) == len(attempts),
-        "the last attempt counts": {end["value"] for end in values("out") if "value" in end} <= set(last.values()),
+        "tickets are given once": len({ticket for ticket, _ in attempts}) == len(attempts),
+        "attempts are given once, unless they lapse": len(set(fresh)) == len(fresh),
+        "the last attempt counts": {end["value"] for end in values("out") if "value" in end} <= last,
         "jobs get all tries": all("value" in end or len(end["errors"]) == 3 for end in values("out")),
     }
     return [promise for promise, kept in checks.items() if not kept]

@@ -27,6 +27,11 @@ class Upgrading(ByHand):
         self.kill_everything()
         library.TIDELOCK = self._new
 
+    def crash_only_servers_and_upgrade(self) -> None:
+        for server in range(len(self._sites)):
+            self.stop(server, "kill")
+        library.TIDELOCK = self._new
+
     def states(self) -> set[str]:
         return {connector["state"] for connector in self.status().get("connectors", [])}
 

@@ -2,10 +2,9 @@
 """Every view gives one count of a join's items and groups, the metrics count what went wrong in keyed buffers, and
 `inspect --key` claims no search that it did not make (docs/operations.md).
 
-A join of three inputs holds a late group of two items, a full group, and an open one of two: seven items in three groups.
+A join of three inputs holds seven items: a late group of two, a full group, and an open one of two.
 With `--way drain`, no shard may be shown as short of a copy while a server is drained."""
 
-import json
 import time
 
 from harness.cluster import Cluster, Verdict, options, require, run, say, until
@@ -21,24 +20,25 @@ def figures() -> Verdict:
     with Cluster(1, "400m") as c:
         c.deploy("c", BODY)
         c.deploy("pairs", BODY.replace('"4s"', '"1h"'))
-        for connector, key in ("c", 1), ("pairs", 1):
+        for connector in "c", "pairs":
             for port in "a[1]", "a[2]":
-                c.put(f"{connector}/{port}", "w", 1, key).check()
+                c.put(f"{connector}/{port}", "w", 1, 1).check()
         c.put("pairs/in", "w", 1, 7).check()
         c.take("pairs/work", "w", 1).check()
         c.put("pairs/parcel", "w", 1, 7).check()
         require(until(lambda: 'late_groups_total{connector="c"} 1' in c.metrics(0), 15), "no group is counted as late")
         c.cli("deploy", c.file("c.treo", (c.root / "c.treo").read_text().replace('"4s"', '"1h"')), "--yes").check()
         for seq, (key, inputs) in enumerate([(2, 3), (3, 2)], 2):
-            for port in range(1, inputs + 1):
-                c.put(f"c/a[{port}]", f"w{seq}", 1, key).check()
+            for number in range(1, inputs + 1):
+                c.put(f"c/a[{number}]", f"w{seq}", 1, key).check()
         time.sleep(4)
         status = c.call("status", {"connector": "c"}).check().body["connectors"][0]
         (join,) = [buffer for buffer in status["buffers"] if buffer.get("groups")]
         (top,) = [each for each in c.call("top", {}).check().body["connectors"] if each["name"] == "c"]
         (shown,) = [each for each in c.call("inspect", {"connector": "c"}).body["buffers"] if each["fill"]]
         metrics = c.metrics(0)
-        searched = {each["name"]: each["searched"] for each in inspect_key(c, "--json")["buffers"] if each["fill"]}
+        found = c.call("inspect", {"connector": "pairs", "key": "7"}).check().body["buffers"]
+        searched = {each["name"]: each["searched"] for each in found}
         text = c.cli("inspect", "pairs", "--key", 7).check().out
     items = [status["bufferedItems"], join["items"], top["bufferedItems"], shown["itemsInGroups"]]
     items += [backlog["items"] for backlog in status["backlogs"]]
@@ -50,15 +50,10 @@ def figures() -> Verdict:
     return right, f"the views give {items} items in {join['fill']} groups; metrics that are missing: {missing}"
 
 
-def inspect_key(c: Cluster, *more: str) -> dict[str, list[dict[str, object]]]:
-    found: dict[str, list[dict[str, object]]] = json.loads(c.cli("inspect", "pairs", "--key", 7, *more).check().out)
-    return found
-
-
 def drain() -> Verdict:
     with Cluster(4, "400m") as c:
         c.await_health()
-        draining = c.start("drain", c.servers[3].id, "--yes")
+        draining = c.start("drain", c.servers[3].id)
         short: set[str] = set()
         moves = 0
         while draining.poll() is None:

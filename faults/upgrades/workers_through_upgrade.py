@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""This release's workers serve the servers of release 0.5.0, whose bin/tidelock is `--old`, and go on through an upgrade.
+"""This release's workers serve release 0.5.0, whose bin/tidelock is `--old`, and go on through an upgrade.
 
 In each stage, each language's worker must finish a job that fails once and then outlasts its lease. Until
 `upgrade --finish`, any other take that says `confirm` is refused."""
@@ -43,7 +43,7 @@ def case() -> Verdict:
             c.deploy(language, BODY)
             services.start(c, services.command(c, language, source))
         serve_one_each(1)
-        c.crash_and_upgrade()
+        c.crash_only_servers_and_upgrade()
         c.start_all()
         require(c.settles(), "the cluster did not come back")
         serve_one_each(2)

@@ -7,3 +7,5 @@
 **Fix.** The engine withdraws them half a lease after one has got a job, unless the worker is back.
 
 **Tests.** `SentAwayTest`, `dead_workers_saved_takes_use_up_tries`.
+
+[Confirmed retries](../confirmed-retries.md) have since replaced this rule, and end the cases that it left open. `SilentWorkerTest` tests those.

@@ -9,3 +9,5 @@
 **Fix.** Only a known holder's unsaved takes are. That undoes part of the rule, so two cases of `SilentWorkerTest` are now expected to fail. `WorkerWatch` still covers them at ordinary leases.
 
 **Tests.** `SilentWorkerTest`; `expiry_passes_over_live_worker`, `expiry_refuses_beside_idle_worker`, `expiry_withdraws_live_saved_take`.
+
+[Confirmed retries](../confirmed-retries.md) have since replaced this rule, and end the cases that it left open. `SilentWorkerTest` tests those.

@@ -7,3 +7,5 @@
 - **Cost.** 256 to 512 bytes for a reader across a cut, and up to 16 KiB for one with thousands of takes waiting.
 - **Left.** A lane keeps at least 32 steps, and two more for each waiting take, up to 2,048. A job that its worker got before those costs a second try. So can one whose next step overtakes the message, three or more cuts away.
 - **Tests.** `silent_http_worker_uses_up_tries --way far` and `SilentWorkerTest.alsoAtAPortOnAnotherShard`.
+
+[Confirmed retries](../confirmed-retries.md) have since replaced this rule, and end the cases that it left open. `SilentWorkerTest` tests those.

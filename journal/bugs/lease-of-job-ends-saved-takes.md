@@ -6,3 +6,5 @@
 - **Failed attempt.** The rule had the port wait for the repeat. That wait ends after 10 s, whatever the take's timeout, and no take can complete during it.
 - **Cost.** A frozen named worker at such a port costs a job a try for each take, as in 0.4.0 (`silent_http_worker_uses_up_tries --way saved`).
 - **Tests.** Both seeds, in `SimulationTest`.
+
+[Confirmed retries](../confirmed-retries.md) have since replaced this rule, and end the cases that it left open. `SilentWorkerTest` tests those.

@@ -3,6 +3,7 @@ package dev.tidelock.sim.cluster;
 import static dev.tidelock.sim.cluster.Service.item;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.engine.PartReport;
 import dev.tidelock.engine.PartReport.EndReport;
@@ -74,6 +75,20 @@ class KeyedFiguresTest {
 
             assertThat(holder(cluster).delay() == null).isEqualTo(booked);
         }
+    }
+
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void norOnARingThatSpansShards() {
+        Lockstep cluster = new Lockstep(
+                "(add, order, out) { sync(add, idle) fifo<9>(idle, free) syncdrain(order, free) sync(free, out)"
+                        + " fifo<9>(out, back) transformer<\"value\">(back, idle) }",
+                "add=0 idle=0 free=0 order=0 out=0 back=1");
+        cluster.open("add").put(item(1));
+        cluster.run(5000);
+        PartReport.Delay backlog = holder(cluster).delay();
+
+        assertThatThrownBy(() -> assertThat(backlog).isNull()).isInstanceOf(AssertionError.class);
     }
 
     private static void putAt(Lockstep cluster, int key, int inputs) {

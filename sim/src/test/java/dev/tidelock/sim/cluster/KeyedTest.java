@@ -302,7 +302,6 @@ class KeyedTest {
     void leasesRunOutAndAreExtendedAndRetriesWait(String placement) {
         Lockstep cluster = new Lockstep(JOBS.formatted("", 3), placement);
         Service work = cluster.open("work");
-        work.repeatsTakes = true;
         put(cluster.open("in"), "1", "2", "3");
         IntStream.range(0, 6).forEach(_ -> work.take());
         cluster.run(500);

@@ -17,7 +17,6 @@ final class Service implements Caller {
     String lastRefusal = "";
     final List<Long> steps = new ArrayList<>();
     boolean congested;
-    boolean repeatsTakes;
     long generation;
     long erasedAt;
     long receipt;
@@ -192,9 +191,6 @@ final class Service implements Caller {
     public void unknown(long seq, String reason) {
         heard.add(seq + " unknown");
         receipt = Math.min(receipt, seq - 1);
-        if (repeatsTakes) {
-            session.take(seq, Session.NO_TIMEOUT);
-        }
     }
 
     @Override

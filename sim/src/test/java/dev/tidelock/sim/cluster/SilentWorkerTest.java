@@ -2,6 +2,7 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
@@ -171,6 +172,17 @@ class SilentWorkerTest {
         putJob(cluster, 4000);
 
         assertThat(failures(cluster)).hasSize(1);
+    }
+
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
+    @Test
+    void alsoBehindACut() {
+        Lockstep cluster = new Way("sync(w, m) filter<\"value.job != 1\">(m, work)", "m=1 work=1").deploy();
+        confirming(cluster, "idle").take();
+        putJob(cluster, 4000);
+        List<Value> failed = failures(cluster);
+
+        assertThatThrownBy(() -> assertThat(failed).hasSize(1)).isInstanceOf(AssertionError.class);
     }
 
     @Test

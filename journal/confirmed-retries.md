@@ -1,0 +1,68 @@
+# A retry counts once its worker confirms it
+
+A frozen worker with three takes waiting got a job three times, and the job failed though no handler had seen it. [Five mechanisms](workers.md#a-silent-worker) tried to end such takes
+in time, and each left a case open: saved takes, a buffer before `work`, a failover, a worker that takes one at a time. No rule can close those. A worker that froze before a job and one that
+the job crashed send the same bytes. Two more faults came from the libraries: [a poison job failed its neighbours](bugs/poison-job-fails-its-neighbours.md), and
+[busy handlers lost their leases](bugs/busy-handlers-lose-leases.md).
+
+So the worker says which it is. A take may say `confirm`, and a retry that it gets counts only once `result` has had its ticket. A first attempt counts on delivery, so it costs no round trip.
+Any other take counts on delivery too, or the poison jobs of existing programs would never fail.
+
+## How the buffer learns what the take said
+
+The flag is at a port. The `jobs` may be behind transformers, cuts, folds and buffers.
+
+| Option | Verdict |
+|---|---|
+| Treat every take as confirming | It needs no flag. A plain worker's poison job would run for ever. |
+| Carry the flag in the step | Offers, votes, decisions and their stored records would each change, and behind a buffer there is no take in the step. Not built. |
+| Ask the ports when a lease ends | They would have to store who got each ticket, and every expiry would wait for far shards. Not built. |
+| Count by default, and have ports report confirming takes | A lost report, or a retry that still lies in a buffer, would cost a sound job a try. Not built. |
+| **Ports report both kinds. Silence counts until a confirming take has come, and is free after that** | A connector without such takes behaves as in 0.5.0 under any fault. With them, a fault can only give a job one more run. |
+
+`WorkTrails` follows the ways of `work` through each part, and tells the neighbours at cuts and split buffers. A port that it reaches looks for tickets anywhere in the items that it gives,
+since a worker needs its ticket however the job is reshaped. First attempts in their usual form are skipped by their first bytes, so the usual job sends no message. Other ports pay one test of a list.
+A retry's `Standing` is a fifth mark in its row, and one effect says that confirming takes have come. Both go wherever the table goes, and need level 3. A saved take keeps its flag in the log.
+
+If `work` reaches its ports in one step on one shard, reports are in the step's own record. Silence then means that a channel dropped the job, and that counts.
+
+**A wrong guess.** At first silence was always free. A job that a `filter` dropped was then given out for ever. The first repair took every filter for a buffer, because its dead letters have one.
+
+## What the libraries do
+
+A worker cannot tell which of its jobs killed it. So a job whose lease ran out runs by itself, and only that run is confirmed.
+
+- **Which jobs.** The top bit of a ticket's serial says that the last lease ran out. A new field in the item would be lost in transformers, and a longer ticket would stop the libraries of 0.5.0.
+- **Holding the others.** A worker may get many such jobs at once. It must renew them without confirming, so it puts 0 for the lease in the ticket. Release 0.5.0 takes that as a plain renewal,
+  whereas it refuses a result with a further field.
+- **A retry after an error** runs beside other jobs, and is renewed in the same way. Confirming it was the first plan. A job at its last try would then fail if a neighbour killed the worker.
+- **Not chosen: run a lapsed job in company once more, unconfirmed.** A killed worker's jobs would come back sooner. But a poison job would kill one more worker, with all its jobs.
+
+## Renewals and the user's code
+
+| Library | What held renewals up | Now |
+|---|---|---|
+| Python | The interpreter's lock, and for asyncio the loop | A child process, the *keeper*, has the sessions. The program only runs handlers. |
+| TypeScript | The event loop | The keeper is a thread. |
+| Java | Nothing: handlers have threads of their own | As before |
+
+A keeper that only renews was not built. A job that arrives while the lock is held would lie unread, and lose its lease. A shorter switch interval does nothing for one long call.
+Before it confirms a job, a keeper waits for a word from the program, which may be stopped. The Python keeper first went on pinging while its program was stopped, and
+`erased_worker_goes_on` failed. It now stands still with it.
+
+## What remains
+
+- **Behind a cut or a buffer, once a confirming take has come,** a retry that a channel drops is free, so such a job never fails. To the buffer it looks like one that waits in a fifo, or whose report was lost.
+  Telling them apart needs each channel to report what it drops. `expired_leases_total` shows it. A plain take's retry is free there too if a fault loses its report, or it is taken after its lease.
+- A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
+- A retry that a confirming take and a plain one both get, as copies, is free.
+- A worker that confirms nothing, and always crashes, gets its job for ever.
+- A job is alone in its worker, and not in its process. Two workers in one process can still kill each other's jobs.
+- The jobs of a killed worker run one at a time in each worker that gets them, and that worker takes nothing else meanwhile.
+- Until `upgrade --finish`, and with the libraries of 0.5.0, every attempt counts on delivery, and nothing ends a silent worker's takes early.
+
+## Tests
+
+`SilentWorkerTest` has nine ways from the buffer to the port, with both kinds of take and failovers. `verify` reads `confirm` from a history. It demands that such a retry is free, and that all count if no take confirms.
+It allows either for a plain take beside confirming ones, since it does not know where faults were. In the simulator's connectors with a `jobs`, none, a third, two thirds or all of the clients confirm.
+The code that this replaced is in [attempts](attempts/watching-silent-workers).
