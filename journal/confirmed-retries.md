@@ -48,7 +48,7 @@ A worker cannot tell which of its jobs killed it. So a job whose lease ran out r
 
 A keeper that only renews was not built. A job that arrives while the lock is held would lie unread, and lose its lease. A shorter switch interval does nothing for one long call.
 Before it confirms a job, a keeper waits for a word from the program, which may be stopped. The Python keeper first went on pinging while its program was stopped, and
-`erased_worker_goes_on` failed. It now stands still with it.
+`erased_worker_goes_on` failed. It now stands still with it. It ends its takes first, since gRPC's own threads answer the keepalive.
 
 ## What remains
 

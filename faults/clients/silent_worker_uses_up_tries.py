@@ -7,8 +7,10 @@ Two idle workers serve jobs with a lease of 3 s and three tries. One is frozen, 
 then ten jobs a second come. With --control it is killed instead, which closes its connection.
 With --alone there is no other worker, and one job comes at once."""
 
+import os
 import signal
 import time
+from contextlib import ExitStack
 
 from harness.cluster import Cluster, Verdict, options, require, run, say
 from harness.services import command, hear, start
@@ -25,14 +27,16 @@ worker.wait()"""
 
 def case() -> Verdict:
     args = options(lease=3.0, concurrency=200, control=False, alone=False)
-    with Cluster(1) as c:
+    with Cluster(1) as c, ExitStack() as ending:
         ports = "(in, work, result, out, failed)"
         c.deploy("j", f'{ports} {{ jobs<"", "{round(args.lease * 1000)}ms", 3, 1000>{ports} }}')
-        workers = [start(c, command(c, "python", SERVICE), args.concurrency) for _ in range(1 if args.alone else 2)]
+        words = command(c, "python", SERVICE)
+        workers = [start(c, words, args.concurrency, process_group=0) for _ in range(1 if args.alone else 2)]
+        ending.callback(os.killpg, workers[0].pid, signal.SIGKILL)
         for worker in workers:
             hear(worker)
         time.sleep(1)
-        workers[0].send_signal(signal.SIGKILL if args.control else signal.SIGSTOP)
+        os.killpg(workers[0].pid, signal.SIGKILL if args.control else signal.SIGSTOP)
         frozen_at = time.monotonic()
         if args.alone:
             c.put("j/in", "w", 1, 1).check()

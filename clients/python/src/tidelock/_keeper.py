@@ -51,6 +51,17 @@ class Keeper:
         self._channel.send(question, number, *details)
         return answer
 
+    async def stand_still_with(self, program_status: Path) -> None:
+        """A program that is stopped, as by SIGSTOP, must lose its jobs. Only Linux tells. A terminal stops both."""
+        with suppress(OSError):
+            while True:
+                await asyncio.sleep(_LOOK_SECONDS)
+                while program_status.read_bytes().rpartition(b") ")[2][:1] in (b"T", b"t"):
+                    # gRPC's own threads would keep their connections alive for ever.
+                    for worker, _ in self._workers.values():
+                        worker.drop_takes()
+                    time.sleep(_LOOK_SECONDS)
+
     def _hear(self, order: str, number: int, *details: Any) -> None:
         # The loop may be waiting for a token, so answers do not pass through it.
         if order == "answer":
@@ -106,15 +117,6 @@ class _LogToProgram(logging.Handler):
         self._channel.send("log", record.levelno, record.getMessage())
 
 
-async def _stand_still_with(program_status: Path) -> None:
-    """A program that is stopped, as by SIGSTOP, must lose its jobs. Only Linux tells. A terminal stops both."""
-    with suppress(OSError):
-        while True:
-            await asyncio.sleep(_LOOK_SECONDS)
-            while program_status.read_bytes().rpartition(b") ")[2][:1] in (b"T", b"t"):
-                time.sleep(_LOOK_SECONDS)
-
-
 def main() -> None:
     # These reach a whole process group, and the program may take its time over its last jobs.
     for polite in (signal.SIGINT, signal.SIGTERM):
@@ -124,7 +126,8 @@ def main() -> None:
     log = logging.getLogger("tidelock")
     log.addHandler(_LogToProgram(channel))
     log.setLevel(logging.DEBUG)
-    NETWORK.start(_stand_still_with(Path(f"/proc/{os.getppid()}/stat")))
-    Keeper(channel).serve()
+    keeper = Keeper(channel)
+    NETWORK.start(keeper.stand_still_with(Path(f"/proc/{os.getppid()}/stat")))
+    keeper.serve()
     # If the program has died, no job may be taken or renewed for it while sessions close.
     os._exit(0)

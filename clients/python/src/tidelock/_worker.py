@@ -85,6 +85,11 @@ class WorkerTasks:
     def close(self) -> None:
         self._closing.set()
 
+    def drop_takes(self) -> None:
+        """It takes again, under a new name, once its loop has gone on."""
+        if hasattr(self._work, "session"):
+            self._work.session.end(TidelockError(Code.CLOSED, "the worker's program is stopped"))
+
     async def run(self, concurrency: int) -> None:
         """Returns once it has been closed, and raises if it stopped by itself."""
         tasks = {asyncio.create_task(self._serve()) for _ in range(concurrency)}
