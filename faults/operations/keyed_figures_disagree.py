@@ -3,7 +3,7 @@
 `inspect --key` claims no search that it did not make (docs/operations.md).
 
 A join of three inputs holds seven items: a late group of two, a full group, and an open one of two.
-With `--way drain`, no shard may be shown as short of a copy while a server is drained."""
+With `--way drain`, no shard that waits only for its move may be shown as short of a copy."""
 
 import time
 
@@ -60,7 +60,7 @@ def drain() -> Verdict:
             status = c.call("status", {}).check().body
             for shard in status["catalog"], *status["shards"]:
                 moves += shard["onlyMoving"]
-                if shard["waitingFor"] and "its move" in shard["waitingFor"] and not shard["onlyMoving"]:
+                if (shard["waitingFor"] or "").startswith("its move") and not shard["onlyMoving"]:
                     short.add(shard["waitingFor"])
             time.sleep(0.02)
         require(draining.returncode == 0, "the drain failed")
