@@ -202,7 +202,11 @@ function shards(status, old) {
       make("strong", "", shard === status.catalog ? "Catalog" : `Shard ${shard.id}`),
       make("span", "row", swatch(colourOf(shard.leader)), make("span", "name", shard.leader ?? none)),
       make("span", "quiet", `copies on ${shard.copies.join(", ")}`),
-      make("span", shard.waitingFor && !shard.onlyMoving ? "warn" : "quiet", (old ? "was " : "") + condition(shard, cutOff)),
+      make(
+        "span",
+        shard.waitingFor && !shard.onlyMoving ? "warn" : "quiet",
+        (old ? "was " : "") + condition(shard, cutOff),
+      ),
     ),
   );
   return make("div", "card", ...rows);
