@@ -215,7 +215,7 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Credit credit) {
-            var _ = questions.hear(credit.getQuestion(), credit.hasAnswer(), credit.getAnswer());
+            var _ = questions.hear(credit.getQuestion(), credit.getAnswer());
             takeIn(credit);
             questions.answerIfDue();
         }
@@ -403,7 +403,7 @@ abstract sealed class BufferHalf {
         }
 
         void receive(Messages.Items message) {
-            if (questions.hear(message.getQuestion(), message.hasAnswer(), message.getAnswer())) {
+            if (questions.hear(message.getQuestion(), message.getAnswer())) {
                 announced = message.getWritten();
             }
             questions.answerIfDue();

@@ -13,15 +13,9 @@ final class Questions {
 
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private enum Peer {
-        UNHEARD,
-        ANSWERS,
-        /** Release 0.4.0. */
-        DEAF
-    }
-
     private final BufferHalf half;
-    private Peer peer = Peer.UNHEARD;
+    /** Whether the other half has spoken since it may have changed leader. */
+    private boolean isPeerHeard;
 
     // Questions are tickets, so each says when it was put.
     private long open = NONE;
@@ -50,7 +44,7 @@ final class Questions {
 
     /** Whether the other half may have had something at that ticket which has not come. It is asked if need be. */
     boolean mayLackSince(long ticket) {
-        if (peer == Peer.DEAF || (late && peer == Peer.UNHEARD) || half.isPeerSilent()) {
+        if ((late && !isPeerHeard) || half.isPeerSilent()) {
             return false;
         }
         if (answered < ticket && open == NONE) {
@@ -61,18 +55,18 @@ final class Questions {
 
     /** Whether an answer, or what it announced, should have come by now. */
     boolean areOverdue() {
-        return late && peer == Peer.ANSWERS && (open != NONE || half.lacksAnnounced());
+        return late && isPeerHeard && (open != NONE || half.lacksAnnounced());
     }
 
     /** Takes in a message's fields. Returns whether they answer the open question. */
-    boolean hear(long question, boolean hasAnswer, long answer) {
+    boolean hear(long question, long answer) {
         boolean isAnswer = open != NONE && answer == open;
         if (question != NONE && question != received) {
             received = question;
             receivedTicket = half.context.ticket();
         }
-        peer = hasAnswer ? Peer.ANSWERS : Peer.DEAF;
-        if (isAnswer || (open != NONE && !hasAnswer)) {
+        isPeerHeard = true;
+        if (isAnswer) {
             answered = open;
             open = NONE;
             restartPatience();
@@ -91,7 +85,7 @@ final class Questions {
 
     /** The other half may have another leader, or none. What it has announced may be lost. */
     void forgetPeer() {
-        peer = Peer.UNHEARD;
+        isPeerHeard = false;
         late = false;
         if (open != NONE || half.lacksAnnounced()) {
             ask();

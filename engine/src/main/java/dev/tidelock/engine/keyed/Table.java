@@ -16,9 +16,6 @@ final class Table {
     /** The multiplier of Fibonacci hashing. */
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-    /** From this level of formats on, arrears are saved. */
-    private static final int ARREARS_LEVEL = 2;
-
     final KeyedStore store;
     final LivePart part;
 
@@ -82,7 +79,7 @@ final class Table {
         if (resumedNanos.isEmpty() && part.isRunning()) {
             resumedNanos = OptionalLong.of(nowNanos());
         }
-        if (arrearsAreUnsaved && part.isRunning() && part.context.host.level() >= ARREARS_LEVEL) {
+        if (arrearsAreUnsaved && part.isRunning()) {
             arrearsAreUnsaved = false;
             part.write(new Effect.Arrears(face, arrearsNanos));
             saveClock();

@@ -36,9 +36,6 @@ final class Closings {
     /** An end that a fault or a limit may keep blocked or uncertain is waited for so long. Promise 4 then allows a refusal. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Below this level of formats the root may be of release 0.4.0, which leaves a request without partners to its port's holder. */
-    private static final int ROOT_LEVEL = 2;
-
     /** It is about the request at that index, as of when its port was held here or not. */
     private record Answer(View view, long index, boolean holds, Prospects.Chance chance) {}
 
@@ -294,15 +291,14 @@ final class Closings {
             // Each of its steps crosses its wire, so none can be decided here.
             return holds;
         }
-        boolean isJudge = lossy || isRoot();
-        if (!isJudge && (!holds || region.context.host.level() >= ROOT_LEVEL)) {
+        if (!lossy && !isRoot()) {
             return false;
         }
         Question question = question(view, lane, request, index);
         Prospects.Chance chance = request.isCostly
                 ? answerAside(view, request, index, question)
                 : question.answer(view.scope.prospects(), limit);
-        if (isJudge && chance instanceof Prospects.Chance.Undecided && !view.attempts.isAttempted(port.viewIndex)) {
+        if (chance instanceof Prospects.Chance.Undecided && !view.attempts.isAttempted(port.viewIndex)) {
             negotiation.undecidedTakes.refuse(lane, index);
         }
         if (!(chance instanceof Prospects.Chance.NoCandidate)) {
@@ -314,7 +310,7 @@ final class Closings {
         boolean hasNone = switch (chance) {
             case Prospects.Chance.NoCandidate _ -> true;
             case Prospects.Chance.RuledOut ruling ->
-                isJudge && stands(ruling, request) && !view.attempts.isAttempted(port.viewIndex);
+                stands(ruling, request) && !view.attempts.isAttempted(port.viewIndex);
             case Prospects.Chance.Found(Prospects.Candidate step) ->
                 index == lane.cursor && isPassedOver(view, request, step, question);
             case Prospects.Chance.Undecided _ -> false;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tidelock.engine.store.Effect;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -42,7 +41,7 @@ final class AwaitedClients {
     }
 
     private void expect(ClientLane lane, long lastSeq) {
-        lane.setNote(Effect.Note.AWAITED, Math.max(lastSeq, lane.note(Effect.Note.AWAITED)));
+        lane.setAwaitedSeq(Math.max(lastSeq, lane.awaitedSeq()));
         Absence earlier = leases.put(lane, new Absence(port.region.context, () -> end(lane)));
         if (earlier != null) {
             earlier.cancel();
@@ -53,30 +52,28 @@ final class AwaitedClients {
     void await(ClientLane lane, long lastSeq) {
         if (port.canBeReason()) {
             expect(lane, lastSeq);
-            absent.merge(lane, lane.note(Effect.Note.AWAITED), Math::max);
+            absent.merge(lane, lane.awaitedSeq(), Math::max);
             port.noteAwaited();
         } else {
-            lane.setNote(Effect.Note.AWAITED, 0);
+            lane.setAwaitedSeq(0);
         }
     }
 
     void restore(ClientLane lane) {
-        if (lane.note(Effect.Note.AWAITED) != 0) {
+        if (lane.awaitedSeq() != 0) {
             await(lane, 1);
         }
     }
 
-    /** It is above the number of any lane. */
+    /** It is above the number of any lane, as release 0.5.0 needs. */
     static int hash(String client) {
         return Hashing.farmHashFingerprint64().hashString(client, UTF_8).asInt() >>> 2 | 1 << 30;
     }
 
     void restoreParked() {
-        for (Effect.Note note : List.copyOf(port.store.generations().notes())) {
-            if (note.kind() == Effect.Note.PARKED) {
-                parked.put(note.lane(), new Absence(port.region.context, () -> endParked(note.lane())));
-                port.noteAwaited();
-            }
+        for (int hash : port.store.generations().notes().parkedClients()) {
+            parked.put(hash, new Absence(port.region.context, () -> endParked(hash)));
+            port.noteAwaited();
         }
         port.lanes().forEach(this::noteOpening);
     }
@@ -85,7 +82,7 @@ final class AwaitedClients {
     void noteOpening(ClientLane lane) {
         if (!parked.isEmpty()) {
             int hash = hash(lane.ledger.client());
-            long lastSeq = port.store.generations().note(hash, Effect.Note.PARKED);
+            long lastSeq = port.store.generations().notes().parked(hash);
             if (!hasAll(lane, lastSeq)) {
                 await(lane, lastSeq);
             }
@@ -101,7 +98,7 @@ final class AwaitedClients {
             lease.cancel();
         }
         if (port.region.part.isOpen()) {
-            port.region.part.write(new Effect.Note(port.store.index(), hash, Effect.Note.PARKED, 0));
+            port.region.part.write(new Effect.Parked(port.store.index(), hash, 0, port.region.context.spelling()));
             port.region.part.noteActivity();
             port.noteAwaited();
         }
@@ -127,7 +124,7 @@ final class AwaitedClients {
     void end(ClientLane lane) {
         if (!leases.isEmpty() && leases.containsKey(lane) && lane.part.isOpen()) {
             remove(lane);
-            lane.setNote(Effect.Note.AWAITED, 0);
+            lane.setAwaitedSeq(0);
             lane.part.noteActivity();
             lane.forgetIfBlank();
         }

@@ -105,13 +105,14 @@ public final class ClientLane extends Lane {
         return sessions.stream().anyMatch(PortSession::isSignOfClient);
     }
 
-    long note(int kind) {
-        return port.store.generations().note(id, kind);
+    /** See {@link Effect.Awaited}. */
+    long awaitedSeq() {
+        return port.store.generations().notes().awaited(id);
     }
 
-    void setNote(int kind, long value) {
-        if (note(kind) != value) {
-            part.write(new Effect.Note(port.store.index(), id, kind, value));
+    void setAwaitedSeq(long lastSeq) {
+        if (awaitedSeq() != lastSeq) {
+            part.write(new Effect.Awaited(port.store.index(), id, lastSeq, part.context.spelling()));
             part.context.hurryRecord();
         }
     }

@@ -65,13 +65,13 @@ final class ErasedWorkers {
     private void keepLatest(int count) {
         int kept = Math.max(count, StoredGenerations.ASSURED_EXPIRIES);
         if (stored.expiries() > kept) {
-            write(Effect.Expiry.keepLatest(port.store.index(), kept));
+            write(new Effect.KeepExpiries(port.store.index(), kept, port.region.context.spelling()));
         }
     }
 
-    private void write(Effect.Expiry expiry) {
+    private void write(Effect effect) {
         long before = stored.weight();
-        part.write(expiry);
+        part.write(effect);
         part.account.countTombstones(stored.weight() - before);
     }
 }

@@ -15,10 +15,14 @@ final class LatestToken {
     private LatestToken() {}
 
     static @Nullable Bearer read(ClientLane lane) {
-        long digest = lane.note(Effect.Note.TOKEN_REQUESTS);
+        long digest = note(lane, Effect.OldNote.Kind.TOKEN_REQUESTS);
         return digest == 0 || digest != digest(lane)
                 ? null
-                : new Bearer(lane.note(Effect.Note.TOKEN), lane.note(Effect.Note.TOKEN_EXPIRY));
+                : new Bearer(note(lane, Effect.OldNote.Kind.TOKEN), note(lane, Effect.OldNote.Kind.TOKEN_EXPIRY));
+    }
+
+    private static long note(ClientLane lane, Effect.OldNote.Kind kind) {
+        return lane.port.store.generations().notes().old(lane.id, kind);
     }
 
     /** 0 if there are none. */

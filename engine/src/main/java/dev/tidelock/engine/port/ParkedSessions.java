@@ -237,11 +237,11 @@ public final class ParkedSessions {
         }
 
         private long note() {
-            return port.generations().note(clientHash, Effect.Note.PARKED);
+            return port.generations().notes().parked(clientHash);
         }
 
         private void setNote(long seq) {
-            context.journal.write(part, new Effect.Note(port.index(), clientHash, Effect.Note.PARKED, seq));
+            context.journal.write(part, new Effect.Parked(port.index(), clientHash, seq, context.spelling()));
             context.hurryRecord();
         }
 

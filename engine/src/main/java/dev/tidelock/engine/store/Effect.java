@@ -99,38 +99,30 @@ public sealed interface Effect {
     record Ephemeral(int end, int lane) implements Effect {}
 
     /** An ephemeral writer was erased with that next seq. {@code key} is a hash, and only the latest keys are kept. */
-    record Expiry(int end, long key, long nextSeq) implements Effect {
-        /** Drops all others. Release 0.4.0 keeps it as one that it never finds. */
-        public static Expiry keepLatest(int end, int count) {
-            return new Expiry(end, count, 0);
-        }
-    }
+    record Expiry(int end, long key, long nextSeq) implements Effect {}
 
-    /**
-     * Sets a number that a port keeps of a client, or erases it with 0. It is never negative. It is stored as an {@link Expiry} with a
-     * negative seq, which release 0.4.0 keeps and never finds.
-     */
-    record Note(int end, int lane, int kind, long value) implements Effect {
-        /** While the client is expected back, the last seq that it had asked for, or else 1. */
-        public static final int AWAITED = 0;
+    /** Drops all but so many of a port's latest {@link Expiry}s. */
+    record KeepExpiries(int end, int count, Spelling spelling) implements Effect {}
 
-        // Of the token under which the client last had a request saved at level 1.
-        public static final int TOKEN = 1;
-        public static final int TOKEN_EXPIRY = 2;
+    /** A number that a port keeps of a client. It is never negative, and 0 erases it. */
+    sealed interface Note extends Effect {}
 
-        /** A digest of the saved requests for which that token was noted. */
-        public static final int TOKEN_REQUESTS = 3;
+    /** The client is expected back. {@code lastSeq} is the last that it had asked for, or else 1. */
+    record Awaited(int end, int lane, long lastSeq, Spelling spelling) implements Note {}
 
-        /** While a client whose connection was closed may be redialling, the last seq that it had asked for. */
-        public static final int REDIALLING = 4;
+    /** The last seq that a client has asked for before it could have a lane. The hash is of its name. */
+    record Parked(int end, int clientHash, long lastSeq, Spelling spelling) implements Note {}
 
-        /** The last seq that a client has asked for before it could have a lane. In place of that, the note has a hash of its name. */
-        public static final int PARKED = 7;
-
-        static final int KINDS = 8;
-
-        static long key(int lane, int kind) {
-            return (long) lane * KINDS + kind;
+    /** Only earlier releases write it. */
+    record OldNote(int end, int lane, Kind kind, long value) implements Note {
+        public enum Kind {
+            // Of the token under which the client last had a request saved at level 1.
+            TOKEN,
+            TOKEN_EXPIRY,
+            /** A digest of the saved requests for which that token was noted. */
+            TOKEN_REQUESTS,
+            /** Only release 0.5.0 reads it, which may lead again. */
+            REDIALLING
         }
     }
 
@@ -148,7 +140,7 @@ public sealed interface Effect {
      * @param timeoutNanos {@link Long#MAX_VALUE} for none
      * @param ticket of the last to ask for it
      * @param value of a put
-     * @param bearer of the last to ask for it, from level 2 on. Without it, the client's {@link Note#TOKEN} counts.
+     * @param bearer of the last to ask for it, from level 2 on. Without it, the client's {@link OldNote.Kind#TOKEN} counts.
      * @param stays whether no close withdraws it, from level 3 on
      * @param confirms whether the last to ask for it confirms the retries of jobs, from level 3 on
      */

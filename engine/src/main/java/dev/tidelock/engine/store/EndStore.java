@@ -219,10 +219,16 @@ public final class EndStore {
         first = ledgers.isEmpty() ? null : ledgers.firstEntry().getValue();
     }
 
-    /** Release 0.4.0 keeps the notes of a client that has gone. */
-    void set(Effect.Note note) {
-        if (hasLedger(note.lane()) || note.kind() == Effect.Note.PARKED) {
-            generations().set(note);
+    // The logs of release 0.4.0 have notes of clients that have gone.
+    void set(Effect.Awaited note) {
+        if (hasLedger(note.lane())) {
+            generations().notes().set(note);
+        }
+    }
+
+    void set(Effect.OldNote note) {
+        if (hasLedger(note.lane())) {
+            generations().notes().set(note);
         }
     }
 

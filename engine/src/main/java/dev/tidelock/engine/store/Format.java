@@ -87,6 +87,9 @@ public final class Format {
     static final int SAVE_FOR_SUCCESSOR = 91;
     static final int CONFIRMING_TAKES = 95;
     static final int LATE_ITEMS = 96;
+    static final int AWAITED = 105;
+    static final int PARKED = 106;
+    static final int KEEP_EXPIRIES = 107;
 
     // Only in the log, from version 5 on. These are no effects. Each gives a value the next number, without its bytes.
     static final int RECALL = 75;

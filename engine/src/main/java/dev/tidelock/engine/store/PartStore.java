@@ -305,7 +305,11 @@ public final class PartStore {
             case Effect.Tombstone stone -> ends.get(stone.end()).generations().add(stone);
             case Effect.Ephemeral name -> ends.get(name.end()).generations().add(name);
             case Effect.Expiry expiry -> ends.get(expiry.end()).generations().add(expiry);
-            case Effect.Note note -> ends.get(note.end()).set(note);
+            case Effect.KeepExpiries keep -> ends.get(keep.end()).generations().keepExpiries(keep.count());
+            case Effect.Awaited note -> ends.get(note.end()).set(note);
+            case Effect.Parked note ->
+                ends.get(note.end()).generations().notes().set(note);
+            case Effect.OldNote note -> ends.get(note.end()).set(note);
             case Effect.NamesPage page ->
                 ends.get(page.end()).generations().former().set(page);
             case Effect.Restart restart -> ends.get(restart.end()).items().restart(restart.index());

@@ -171,7 +171,10 @@ public final class RecordReader {
             case Format.SHARED_GENERATION -> new Effect.Generation(end(), small(), number(), number());
             case Format.TOMBSTONE -> new Effect.Tombstone(end(), number(), number());
             case Format.EPHEMERAL -> new Effect.Ephemeral(end(), small());
-            case Format.EXPIRY -> expiryOrNote(end(), number(), number());
+            case Format.EXPIRY -> OldExpiries.read(end(), number(), number());
+            case Format.KEEP_EXPIRIES -> new Effect.KeepExpiries(end(), (int) number(), Spelling.OWN_TAG);
+            case Format.AWAITED -> new Effect.Awaited(end(), (int) number(), number(), Spelling.OWN_TAG);
+            case Format.PARKED -> new Effect.Parked(end(), (int) number(), number(), Spelling.OWN_TAG);
             case Format.NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), false, in.readBytes());
             case Format.EXACT_NAMES_PAGE -> new Effect.NamesPage(end(), number(), number(), true, in.readBytes());
             case Format.RESTART -> new Effect.Restart(end(), number());
@@ -328,12 +331,6 @@ public final class RecordReader {
                 (options & Format.WITH_TOKEN) != 0 ? new Bearer(number(), number()) : null,
                 (options & Format.STAYS) != 0,
                 (options & Format.CONFIRMS) != 0);
-    }
-
-    private static Effect expiryOrNote(int end, long key, long number) {
-        return number >= 0
-                ? new Effect.Expiry(end, key, number)
-                : new Effect.Note(end, (int) (key / Effect.Note.KINDS), (int) (key % Effect.Note.KINDS), ~number);
     }
 
     private long number() throws IOException {

@@ -236,8 +236,16 @@ public final class RecordWriter {
             case Effect.Tombstone stone -> numbers(Format.TOMBSTONE, stone.end(), stone.key(), stone.generation());
             case Effect.Ephemeral name -> numbers(Format.EPHEMERAL, name.end(), name.lane());
             case Effect.Expiry expiry -> numbers(Format.EXPIRY, expiry.end(), expiry.key(), expiry.nextSeq());
-            case Effect.Note note ->
-                numbers(Format.EXPIRY, note.end(), Effect.Note.key(note.lane(), note.kind()), ~note.value());
+            case Effect.KeepExpiries keep
+            when keep.spelling() == Spelling.OWN_TAG -> numbers(Format.KEEP_EXPIRIES, keep.end(), keep.count());
+            case Effect.Awaited note
+            when note.spelling() == Spelling.OWN_TAG ->
+                numbers(Format.AWAITED, note.end(), note.lane(), note.lastSeq());
+            case Effect.Parked note
+            when note.spelling() == Spelling.OWN_TAG ->
+                numbers(Format.PARKED, note.end(), note.clientHash(), note.lastSeq());
+            case Effect.KeepExpiries keep -> encode(OldExpiries.of(keep));
+            case Effect.Note note -> encode(OldExpiries.of(note));
             case Effect.NamesPage page -> {
                 numbers(
                         page.exact() ? Format.EXACT_NAMES_PAGE : Format.NAMES_PAGE,

@@ -1,7 +1,6 @@
 package dev.tidelock.engine.store;
 
 import dev.tidelock.engine.Opening;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +16,7 @@ public final class StoredGenerations {
     /** So few that they count as part of the port, and not against the shard's memory. */
     public static final int ASSURED_EXPIRIES = 256;
 
-    /** A leader of release 0.4.0 drops none, so each copy must. */
+    /** The logs of release 0.4.0 drop none, so each copy must. */
     private static final int MOST_EXPIRIES = 1 << 16;
 
     /** As the generation of a tombstone, it adds none, and pushes out the oldest. */
@@ -27,7 +26,7 @@ public final class StoredGenerations {
     private final SequencedMap<Long, Effect.Tombstone> tombstones = new LinkedHashMap<>(0);
     private final Map<Integer, Effect.Ephemeral> ephemeral = new LinkedHashMap<>(0);
     private final SequencedMap<Long, Effect.Expiry> expiries = new LinkedHashMap<>(0);
-    private final Map<Long, Effect.Note> notes = new LinkedHashMap<>(0);
+    private final StoredNotes notes = new StoredNotes();
     private final FormerNames former = new FormerNames();
 
     public long of(int lane) {
@@ -52,13 +51,8 @@ public final class StoredGenerations {
         return expiries.get(key);
     }
 
-    public long note(int lane, int kind) {
-        Effect.Note note = notes.isEmpty() ? null : notes.get(Effect.Note.key(lane, kind));
-        return note == null ? 0 : note.value();
-    }
-
-    public Collection<Effect.Note> notes() {
-        return notes.values();
+    public StoredNotes notes() {
+        return notes;
     }
 
     public int tombstones() {
@@ -89,13 +83,7 @@ public final class StoredGenerations {
     void forget(int lane) {
         byLane.remove(lane);
         ephemeral.remove(lane);
-        for (int kind = 0; kind < Effect.Note.KINDS && !notes.isEmpty(); kind++) {
-            notes.remove(Effect.Note.key(lane, kind));
-        }
-    }
-
-    void set(Effect.Note note) {
-        notes.compute(Effect.Note.key(note.lane(), note.kind()), (_, _) -> note.value() == 0 ? null : note);
+        notes.forget(lane);
     }
 
     void add(Effect.Ephemeral name) {
@@ -103,10 +91,12 @@ public final class StoredGenerations {
     }
 
     void add(Effect.Expiry expiry) {
-        if (expiry.nextSeq() > 0) {
-            expiries.putLast(expiry.key(), expiry);
-        }
-        while (expiries.size() > (expiry.nextSeq() > 0 ? MOST_EXPIRIES : expiry.key())) {
+        expiries.putLast(expiry.key(), expiry);
+        keepExpiries(MOST_EXPIRIES);
+    }
+
+    void keepExpiries(int count) {
+        while (expiries.size() > count) {
             expiries.pollFirstEntry();
         }
     }
@@ -140,6 +130,6 @@ public final class StoredGenerations {
         tombstones.values().forEach(out);
         ephemeral.values().forEach(out);
         expiries.values().forEach(out);
-        notes.values().forEach(out);
+        notes.describe(out);
     }
 }

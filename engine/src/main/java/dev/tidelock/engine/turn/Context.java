@@ -4,6 +4,7 @@ import dev.tidelock.engine.ChunkIo;
 import dev.tidelock.engine.Host;
 import dev.tidelock.engine.link.Links;
 import dev.tidelock.engine.store.RoundId;
+import dev.tidelock.engine.store.Spelling;
 import dev.tidelock.engine.store.Store;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -171,6 +172,10 @@ public final class Context {
     public void afterCommit(boolean urgent, Runnable work) {
         afterCommit.add(owner.bind(work));
         recordIsUrgent |= urgent;
+    }
+
+    public Spelling spelling() {
+        return Spelling.at(host.level());
     }
 
     /** Has the record cut as soon as may be, though nobody waits to hear of it. */

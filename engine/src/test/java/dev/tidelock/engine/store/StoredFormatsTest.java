@@ -100,10 +100,32 @@ class StoredFormatsTest {
         assertThat(meanings(read)).isEqualTo(meanings(everyEffect()));
     }
 
+    /** The expiries are what release 0.5.0 writes for each. */
+    @Test
+    void beforeLevel3NotesAreStoredAsExpiries() throws IOException {
+        Spelling spelling = Spelling.at(2);
+        Map<Effect, Effect.Expiry> stored = Map.of(
+                new Effect.Awaited(1, 3, 9, spelling), new Effect.Expiry(1, 24, -10),
+                new Effect.Parked(1, 1 << 30, 0, spelling), new Effect.Expiry(1, (1L << 33) + 7, -1),
+                new Effect.OldNote(1, 3, Effect.OldNote.Kind.REDIALLING, 9), new Effect.Expiry(1, 28, -10),
+                new Effect.KeepExpiries(1, 256, spelling), new Effect.Expiry(1, 256, 0));
+        RecordWriter writer = new RecordWriter();
+        for (Map.Entry<Effect, Effect.Expiry> each : stored.entrySet()) {
+            writer.write(each.getValue());
+            ByteString record = writer.finish();
+            List<Effect> read = new ArrayList<>();
+            RecordReader.read(record, read::add);
+            writer.write(each.getKey());
+
+            assertThat(writer.finish()).isEqualTo(record);
+            assertThat(read).containsExactly(each.getKey());
+        }
+    }
+
     @Test
     void theSampleHasEveryEffect() {
         assertThat(everyEffect().stream().<Class<?>>map(Effect::getClass))
-                .containsAll(Stream.of(Effect.class, Effect.OnTable.class)
+                .containsAll(Stream.of(Effect.class, Effect.Note.class, Effect.OnTable.class)
                         .flatMap(family -> Stream.of(family.getPermittedSubclasses()))
                         .filter(Class::isRecord)
                         .toList());
@@ -130,8 +152,11 @@ class StoredFormatsTest {
                                 new Effect.Arrears(1, ImmutableSortedMap.of(5L, 90L, 70L, 40L)),
                                 new Effect.ConfirmingTakes(1),
                                 new Effect.LateItems(1, 5),
-                                new Effect.Note(1, 0, Effect.Note.AWAITED, 0),
-                                new Effect.Note(1, 70_000, Effect.Note.TOKEN, Long.MAX_VALUE)))
+                                new Effect.Awaited(1, 0, 0, Spelling.AS_EXPIRY),
+                                new Effect.Awaited(1, 0, 4, Spelling.OWN_TAG),
+                                new Effect.Parked(1, Integer.MAX_VALUE, 4, Spelling.OWN_TAG),
+                                new Effect.KeepExpiries(1, 4, Spelling.OWN_TAG),
+                                new Effect.OldNote(1, 70_000, Effect.OldNote.Kind.TOKEN, Long.MAX_VALUE)))
                 .toList();
     }
 

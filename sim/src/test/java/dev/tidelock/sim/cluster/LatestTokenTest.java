@@ -55,9 +55,9 @@ class LatestTokenTest {
                 0,
                 new Effect.Select(1),
                 new Effect.Await(OUT, 0, 1, lastSeq, new Effect.Terms(TIMEOUT_NANOS, ticket, null, null)),
-                new Effect.Note(OUT, 0, Effect.Note.TOKEN, TOKEN),
-                new Effect.Note(OUT, 0, Effect.Note.TOKEN_EXPIRY, Long.MAX_VALUE),
-                new Effect.Note(OUT, 0, Effect.Note.TOKEN_REQUESTS, digest));
+                new Effect.OldNote(OUT, 0, Effect.OldNote.Kind.TOKEN, TOKEN),
+                new Effect.OldNote(OUT, 0, Effect.OldNote.Kind.TOKEN_EXPIRY, Long.MAX_VALUE),
+                new Effect.OldNote(OUT, 0, Effect.OldNote.Kind.TOKEN_REQUESTS, digest));
     }
 
     private static long digest(long lastSeq, long ticket) {

@@ -322,20 +322,5 @@ class TrueRefusalsTest {
         assertThat(low.completions()).isEqualTo(45);
     }
 
-    /** A root of release 0.4.0 would never give this verdict. */
-    @Test
-    void duringAnUpgradeTheHolderRefusesARequestWithoutPartners() {
-        Lockstep cluster = new Lockstep(
-                "(hi, a, b, c, out) { xrouter(a, lo, m) xrouter(m, b, c) sync(hi, h) prioritymerger(h, lo, out) }",
-                "a=0 lo=0 m=0 b=0 c=1 out=1 hi=2 h=2");
-        cluster.shards().forEach(shard -> cluster.host(shard).machine.level = 1);
-        cluster.spread(200);
-        for (String port : List.of("a", "out")) {
-            Service alone = cluster.open(port);
-            cluster.run(5000);
-            alone.poll(0);
-            cluster.run(100);
-            assertThat(alone.refusals()).as(port).isEqualTo(1);
-        }
-    }
+
 }

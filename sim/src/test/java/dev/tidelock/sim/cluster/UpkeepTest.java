@@ -74,9 +74,8 @@ class UpkeepTest {
     }
 
     /** By the table's clock, which falls behind, they end in the opposite order. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void handoversMakeNoRetryLateOrEarly(int level) {
+    @Test
+void handoversMakeNoRetryLateOrEarly() {
         Lockstep cluster = new Lockstep(
                 "(in, work, result, out, failed) { jobs<\"\", \"90s\", 3, 9>(in, work, result, out, failed) }", "");
         cluster.open("in").putAll(List.of(item(1), item(2), item(3)));
@@ -94,7 +93,7 @@ class UpkeepTest {
             for (int turn = 0; turn < 7; turn++) {
                 cluster.run(370);
                 handOverWithSlowCommits(cluster);
-                cluster.host(0).machine.level = level;
+                
             }
         }
         cluster.host(0).saveMillis = 0;
