@@ -98,7 +98,7 @@ final class RunningMember implements Member {
         self = config.self();
         DataFolder folder = new DataFolder(hardware.disk(), config.dataDirectory(), self.id());
         pieces.register(folder::close);
-        Levels levels = LevelGuard.atStart(folder, newestLevel);
+        Levels levels = LevelGuard.atStart(folder, newestLevel, config, hardware);
         Catalog stored = folder.load();
         CatalogView view = new CatalogView(Catalog.EMPTY);
         transport = hardware.connect(new TransportOptions(
@@ -124,6 +124,9 @@ final class RunningMember implements Member {
         pieces.register(calls::close);
         levelGuard = new LevelGuard(folder, transport, view);
         levelGuard.start(calls);
+        if (stored.version() == 0) {
+            levelGuard.avoidOldCluster(config);
+        }
 
         Leaders leaders = new Leaders(transport, view);
         LeaderCalls leaderCalls = new LeaderCalls(calls, leaders);

@@ -3,6 +3,8 @@ package dev.tidelock.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.api.Backup;
 import dev.tidelock.cluster.api.Restore;
 import dev.tidelock.cluster.api.Status;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,21 +50,21 @@ class RollingUpgradeTest {
     @Test
     void aBackupIsRestoredOnlyWhereEveryServerReadsItsLevel() {
         try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1")) {
-            start(cluster, "a1", Levels.FIRST);
+            start(cluster, "a1", Levels.LEAST_WRITTEN);
             cluster.awaitWhole();
             restart(cluster, "a1", NOW);
             cluster.awaitWhole();
             BackupAdmin backups = cluster.admin().backups();
             assertThat(backups.capture(new Backup()).formats())
-                    .as("what release 0.4.0 reads")
-                    .isEqualTo(new Backup.Formats(Release.VERSION, 3, 5));
+                    .as("what release 0.5.0 reads")
+                    .isEqualTo(new Backup.Formats(Release.VERSION, 3, 6));
             Backup.Formats later = Restores.formatsAt(NOW);
             assertThatThrownBy(() -> backups.begin(new Restore("id", later, Map.of(), List.of())))
                     .hasMessageContaining("`upgrade --finish`");
 
             cluster.admin().upgrade(FINISH);
             assertThat(backups.capture(new Backup()).formats()).isEqualTo(later);
-            assertThat(later.records()).isGreaterThan(5);
+            assertThat(later).isEqualTo(new Backup.Formats(Release.VERSION, 4, 7));
         }
     }
 
@@ -112,6 +115,43 @@ class RollingUpgradeTest {
             cluster.crash("c1");
             assertThatThrownBy(() -> start(cluster, "c1", NOW)).hasMessageContaining("c1 is at level " + NEXT);
         }
+    }
+
+    @Test
+    void aClusterAtTheFirstLevelIsStoppedWholeAndGetsTheSecond() throws IOException {
+        List<String> servers = List.of("a1", "b1", "c1");
+        try (TestCluster cluster = new TestCluster(directory, Duration.ofHours(1), "a1", "b1", "c1")) {
+            servers.forEach(server -> start(cluster, server, Levels.FIRST));
+            cluster.awaitWhole();
+            cluster.stop("c1");
+            Map<Path, ByteString> before = files(cluster.folder("c1"));
+
+            assertThatThrownBy(() -> start(cluster, "c1", NOW))
+                    .hasMessageContainingAll("runs at level 1", "`tidelock upgrade --finish`", "stop them all");
+            assertThat(files(cluster.folder("c1"))).isEqualTo(before);
+
+            cluster.wipe("c1");
+            start(cluster, "c1", NOW);
+            assertThat(cluster.member("c1").stopped())
+                    .failsWithin(TestCluster.PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("runs at level 1");
+            restart(cluster, "c1", Levels.FIRST);
+
+            servers.forEach(cluster::stop);
+            servers.forEach(server -> start(cluster, server, NOW));
+            assertThat(cluster.awaitWhole().level()).isEqualTo(Levels.LEAST_WRITTEN);
+            cluster.stop("c1");
+            assertThatThrownBy(() -> start(cluster, "c1", Levels.FIRST)).hasMessageContaining("c1 is at level 2");
+        }
+    }
+
+    private static Map<Path, ByteString> files(Path folder) throws IOException {
+        Map<Path, ByteString> files = new HashMap<>();
+        for (Path path : MoreFiles.fileTraverser().breadthFirst(folder)) {
+            files.put(path, Files.isDirectory(path) ? ByteString.EMPTY : ByteString.copyFrom(Files.readAllBytes(path)));
+        }
+        return files;
     }
 
     @Test

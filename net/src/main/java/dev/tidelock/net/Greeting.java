@@ -5,4 +5,4 @@ package dev.tidelock.net;
  *
  * @param clusterId empty while it knows no cluster
  */
-public record Greeting(String clusterId, String serverId) {}
+public record Greeting(String clusterId, String serverId, Levels levels) {}

@@ -11,6 +11,9 @@ public record Levels(int required, int newest) {
     /** That of release 0.4.0, and of a folder or a catalog that names none. */
     public static final int FIRST = 1;
 
+    /** That of release 0.5.0. This release writes no earlier one. */
+    public static final int LEAST_WRITTEN = 2;
+
     /** That of release 0.6.0. From it on, the facts in logs are written by their types, and not as texts or signed numbers. */
     public static final int TYPED = 3;
 
@@ -18,6 +21,16 @@ public record Levels(int required, int newest) {
 
     public boolean canRead(Levels other) {
         return other.required <= newest;
+    }
+
+    /** Whether the server is of an earlier release, and works at a level that this one does not write. */
+    public boolean areTooOld() {
+        return required < LEAST_WRITTEN && newest <= LEAST_WRITTEN;
+    }
+
+    /** The least level at which the server's release runs. */
+    public static int leastWrittenBy(int newest) {
+        return Math.min(LEAST_WRITTEN, newest);
     }
 
     /** The required level never falls. */

@@ -11,7 +11,6 @@ import dev.tidelock.cluster.rpc.Deadline;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.backup.Captures;
 import dev.tidelock.cluster.shard.route.LeaderCalls;
-import dev.tidelock.net.Levels;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Time;
 import java.time.Duration;
@@ -120,12 +119,6 @@ final class BackupCut {
                 .equals(captures.stream().map(Backup.Capture::shard).toList())) {
             throw Waiting.unavailable("a shard was added meanwhile");
         }
-        return new Backup.Reply(
-                id,
-                Restores.formatsAt(Math.max(Levels.FIRST, listing.level())),
-                listing.connectors(),
-                captures.stream()
-                        .map(capture -> capture.atLevel(listing.level()))
-                        .toList());
+        return new Backup.Reply(id, Restores.formatsAt(listing.level()), listing.connectors(), captures);
     }
 }

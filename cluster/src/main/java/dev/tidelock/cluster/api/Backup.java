@@ -3,7 +3,6 @@ package dev.tidelock.cluster.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import dev.tidelock.model.ConnectorLimits;
-import dev.tidelock.net.Levels;
 import dev.tidelock.replication.Chunks;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +53,7 @@ public record Backup() {
      * @param term in which that server led
      * @param used whether anything was ever deployed on the shard
      * @param heapBytes roughly what its items and outcomes take
-     * @param serverHeapBytes the whole heap of that server; null at the first level of formats
+     * @param serverHeapBytes the whole heap of that server; null in backups of the first level of formats
      */
     public record Capture(
             int shard,
@@ -64,12 +63,7 @@ public record Backup() {
             long heapBytes,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long serverHeapBytes) {
-        /** Release 0.4.0 refuses a restore with a field that it does not know. */
-        public Capture atLevel(int level) {
-            return level > Levels.FIRST ? this : new Capture(shard, server, term, used, heapBytes, null);
-        }
-    }
+            Long serverHeapBytes) {}
 
     /**
      * Asks for a batch of a capture's chunks. Batches count from 0, and each can be read until the next is asked for.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +82,11 @@ public final class DataFolder implements AutoCloseable {
             disk.replace(directory.resolve(LEVEL + level), new byte[0]);
             savedLevel = level;
         }
+    }
+
+    /** As {@link #load}, but it writes nothing. */
+    public Catalog peek() throws IOException {
+        return Objects.requireNonNullElse(view.load(), Catalog.EMPTY);
     }
 
     /** The stored view, or {@link Catalog#EMPTY} if it must be learned from other servers. */

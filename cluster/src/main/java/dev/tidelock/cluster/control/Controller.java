@@ -59,6 +59,7 @@ import dev.tidelock.cluster.shard.route.Leaders;
 import dev.tidelock.cluster.shard.steward.Regrouping;
 import dev.tidelock.compiler.ConnectorCheck;
 import dev.tidelock.net.Bugs;
+import dev.tidelock.net.Levels;
 import dev.tidelock.net.environment.Chance;
 import dev.tidelock.net.environment.Threads;
 import dev.tidelock.replication.Group;
@@ -472,6 +473,7 @@ public final class Controller implements Copy.CatalogDuty {
                 // After `recover` has started the catalog here, nobody would ask this server who leads it.
                 view.get().memberIds().forEach(server -> claims.announce(Shard.CATALOG, server));
             }
+            leaveOldLevel(writer);
             checkedViews.complete(null);
             found(writer, group.get().status().members());
             while (!Waiting.stopping()) {
@@ -496,6 +498,15 @@ public final class Controller implements Copy.CatalogDuty {
             absent.forEach(server -> claims.announce(Shard.CATALOG, server));
             Waiting.sleep(HAIL_EVERY.plusMillis(20L * absent.size()));
         }
+    }
+
+    /** A cluster gets here at a level that this release does not write only by being stopped whole, so nothing is left to wait for. */
+    private void leaveOldLevel(CatalogWriter writer) {
+        writer.updateEvenIfStopped(edit -> {
+            if (edit.base().version() > 0) {
+                edit.raiseLevel(Levels.leastWrittenBy(newestLevel));
+            }
+        });
     }
 
     private void found(CatalogWriter writer, List<String> founders) {

@@ -1,6 +1,7 @@
 package dev.tidelock.net.tcp;
 
 import com.google.protobuf.ByteString;
+import dev.tidelock.net.Greeting;
 import dev.tidelock.net.Levels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -86,6 +87,10 @@ record Hello(
     /** Whether the sender has given up the connection on which it said the other hello. */
     boolean supersedes(@Nullable Hello other) {
         return other == null || run != other.run || losses > other.losses;
+    }
+
+    Greeting greeting() {
+        return new Greeting(clusterId, serverId, levels);
     }
 
     Hello inCluster(String amended) {

@@ -34,7 +34,7 @@ final class Inquiry extends Connection {
 
     @Override
     void greeted(Hello hello) throws IOException {
-        greeting.complete(new Greeting(hello.clusterId(), hello.serverId()));
+        greeting.complete(hello.greeting());
         transport.requireSuits(hello);
         onAnswer.accept(hello.serverId());
         serverId.complete(hello.serverId());

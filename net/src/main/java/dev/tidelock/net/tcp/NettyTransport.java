@@ -193,7 +193,7 @@ public final class NettyTransport implements Transport {
 
     void refused(Hello hello) {
         if (!hello.suits(clusterId)) {
-            strangerListeners.forEach(listener -> listener.accept(new Greeting(hello.clusterId(), hello.serverId())));
+            strangerListeners.forEach(listener -> listener.accept(hello.greeting()));
         }
     }
 

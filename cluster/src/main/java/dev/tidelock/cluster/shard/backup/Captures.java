@@ -49,7 +49,7 @@ public final class Captures {
     /** The listing is there for the catalog only. */
     public record Released(Backup.Capture capture, @Nullable Listing listing) {}
 
-    /** What the captured catalog has. Release 0.4.0 sends no level. */
+    /** What the captured catalog has.  */
     public record Listing(List<Integer> shards, List<String> connectors, boolean restoring, int level) {}
 
     /** It takes an order only so that the code for reading one is loaded before any shard is held. */

@@ -1,6 +1,5 @@
 package dev.tidelock.cluster.control.restore;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,12 +34,6 @@ class RestorePlanTest {
         long itemBytes = MemoryPlan.queueBytes(0, HEAP_BYTES) + 1;
         assertThatCode(() -> place(itemBytes, HEAP_BYTES)).doesNotThrowAnyException();
         assertThatCode(() -> place(itemBytes, 2 * HEAP_BYTES)).hasMessageContaining("larger heaps");
-    }
-
-    @Test
-    void aBackupAtTheFirstLevelHasNoNewField() {
-        var capture = new Backup.Capture(1, "s0", 1, true, 0, HEAP_BYTES);
-        assertThat(Codec.write(capture.atLevel(1)).toStringUtf8()).doesNotContain("serverHeapBytes");
     }
 
     /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
