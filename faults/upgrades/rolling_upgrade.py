@@ -4,13 +4,16 @@ refused, and no put waits over 500 ms. Afterwards this release starts on no fold
 
 Servers are killed on the way back, while the releases are mixed, during `upgrade --finish`, and after it.
 `--fault terminate` stops them as planned instead. `--hasty` is the control: its later release ignores the level.
+With `--old`, the bin/tidelock of the last release, servers begin on that, and this checkout is the later release.
 """
 
 import json
 import shutil
 import time
+from pathlib import Path
 from typing import Self
 
+from harness import cluster as library
 from harness import next_release
 from harness.backups import SEEDS, copy
 from harness.cluster import Result, Verdict, background, finish, now, options, require, run, say, until
@@ -33,14 +36,18 @@ load:
 class Rolling(ByHand):
     """Three servers, each on this release or the later one. `wrong` gathers what they should not have done."""
 
-    def begin(self, hasty: bool) -> Self:
+    def begin(self, hasty: bool, old: str) -> Self:
         self.wrong: list[str] = []
-        self._later_release = next_release.build(self.root / "next", hasty)
+        self.tells_its_formats = not old
+        self._later_release = {} if old else next_release.build(self.root / "next", hasty)
+        self._later_launcher = library.TIDELOCK
+        library.TIDELOCK = self._launcher = Path(old).absolute() if old else library.TIDELOCK
         self._is_later = [False] * len(SEEDS)
         for server in SEEDS:
             self.launch(server, SEEDS)
         require(self.becomes_healthy(len(SEEDS)), "the servers did not come up")
         self.first_level = self.status()["level"]
+        self._first_version = self.status()["servers"][0]["version"]
         return self
 
     def expect(self, holds: object, otherwise: object) -> None:
@@ -56,11 +63,13 @@ class Rolling(ByHand):
     def bring_back(self, server: int, later: bool) -> None:
         self._is_later[server] = later
         self.environment = self._later_release if later else {}
+        library.TIDELOCK = self._later_launcher if later else self._launcher
         self.launch(server, SEEDS)
+        library.TIDELOCK = self._launcher
         whole = until(lambda: self.ready(server) and self.cli("status", "--check").code == 0, 90)
         self.expect(whole, f"s{server + 1} did not rejoin: {self.waits()}")
         for via in SEEDS:
-            shown = [each["version"].endswith(next_release.SUFFIX) for each in self.status(via).get("servers", [])]
+            shown = [each["version"] != self._first_version for each in self.status(via).get("servers", [])]
             self.expect(shown == self._is_later, f"s{via + 1} shows {shown} as later, not {self._is_later}")
 
     def finish_upgrade(self) -> Result:
@@ -108,7 +117,8 @@ def conclude(c: Rolling, fault: str) -> None:
     say("the interrupted call:", interrupted.result())
     level = json.loads(c.finish_upgrade().check().out)["level"]
     c.expect(level == c.status()["level"] == c.first_level + 1, f"the level is {level}")
-    c.expect(until(lambda: all(c.have_new_records()), 30), "the later formats are not in use")
+    if c.tells_its_formats:
+        c.expect(until(lambda: all(c.have_new_records()), 30), "the later formats are not in use")
 
     c.stop(2, fault)
     c.expect_shut_out(2, by="the data folder")
@@ -122,9 +132,9 @@ def conclude(c: Rolling, fault: str) -> None:
 
 
 def case() -> Verdict:
-    args = options(fault=("kill", "terminate"), rate=1000, seconds=180, limit_ms=500, hasty=False)
+    args = options(fault=("kill", "terminate"), rate=1000, seconds=180, limit_ms=500, hasty=False, old="")
     with Rolling(heap="512m") as c:
-        c.begin(args.hasty).file("flow.treo", FLOW)
+        c.begin(args.hasty, args.old).file("flow.treo", FLOW)
         load = [c.file("load.yaml", LOAD), "--rate", args.rate, "--warmup", "10s", "--duration", f"{args.seconds}s"]
         bench = c.start("bench", *load, stderr=None)
         require(until(lambda: c.metric("negotiated_steps_total", 0) + c.metric("steps_total", 2) > 100, 90), "no load")
