@@ -6,7 +6,7 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Enrolment;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.RestoreMark;
-import dev.tidelock.cluster.control.join.Follower;
+import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.rpc.Waiting;
 import dev.tidelock.cluster.shard.copy.Copies;
 import dev.tidelock.cluster.shard.copy.Copy;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ports and copies from the view of the catalog, and leaders from what they say themselves. */
-record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Follower follower) implements Directory {
+record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, ViewKeeper viewKeeper) implements Directory {
     private static final int NEAR_NAMES = 250;
 
     private static final Duration RECENT_CLAIM = Duration.ofMillis(300);
@@ -166,11 +166,11 @@ record CatalogDirectory(CatalogView view, Leaders leaders, Copies local, Followe
 
     @Override
     public CompletableFuture<Boolean> refresh() {
-        return follower.refresh();
+        return viewKeeper.refresh();
     }
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-        return follower.confirm();
+        return viewKeeper.confirm();
     }
 }

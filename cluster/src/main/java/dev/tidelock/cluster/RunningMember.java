@@ -11,10 +11,10 @@ import dev.tidelock.cluster.catalog.NearestWitnesses;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.join.Adoption;
-import dev.tidelock.cluster.control.join.Follower;
 import dev.tidelock.cluster.control.join.ForeignFolder;
 import dev.tidelock.cluster.control.join.Quarantine;
 import dev.tidelock.cluster.control.join.StartCheck;
+import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.control.level.LevelGuard;
 import dev.tidelock.cluster.load.ClientLocator;
 import dev.tidelock.cluster.load.Meter;
@@ -70,7 +70,7 @@ final class RunningMember implements Member {
     private final Gauges gauges;
     private final WarmUps warmUps;
     private final Reconciler reconciler;
-    private final Follower follower;
+    private final ViewKeeper viewKeeper;
     private final LevelGuard levelGuard;
     private final StartCheck startCheck;
     private final Quarantine quarantine;
@@ -155,16 +155,16 @@ final class RunningMember implements Member {
         var setAside = new SetAsideWatch(new SetAsideFolders(self.id(), folder, stored), view, calls, leaderCalls);
         reconciler =
                 new Reconciler(config, transport, folder, view, copies, leaders, warmUps, gauges, slowWatch, setAside);
-        follower = new Follower(config, transport, calls, view, leaders, copies);
-        startCheck = new StartCheck(calls, view, follower, copies);
+        viewKeeper = new ViewKeeper(config, transport, calls, view, leaders, copies);
+        startCheck = new StartCheck(calls, view, viewKeeper, copies);
         quarantine = new Quarantine(config, transport, calls, folder, view);
         Adoption adoption = new Adoption(self.id(), quarantine, replication, calls);
-        directory = new CatalogDirectory(view, leaders, copies, follower);
-        revocations = new Revocations(self.id(), stored, view, follower, calls, leaderCalls, () -> door);
+        directory = new CatalogDirectory(view, leaders, copies, viewKeeper);
+        revocations = new Revocations(self.id(), stored, view, viewKeeper, calls, leaderCalls, () -> door);
         admin = new AdminDispatcher(
                 self.id(),
                 view,
-                follower,
+                viewKeeper,
                 quarantine,
                 adoption,
                 calls,
@@ -187,7 +187,7 @@ final class RunningMember implements Member {
                 .serve(calls);
         new Traces(self.id(), copies, calls).serve();
         new Captures(self.id(), copies, calls).serve();
-        new Loads(self.id(), copies, view, follower::refresh).serve(calls);
+        new Loads(self.id(), copies, view, viewKeeper::refresh).serve(calls);
         new Regrouping(self.id(), copies, view).serve(calls);
         BacklogLimiter.serve(calls, copies);
         copies.space().start();
@@ -195,10 +195,11 @@ final class RunningMember implements Member {
         ChunkScrubber scrubber = new ChunkScrubber(copies);
         scrubber.start();
         pieces.register(scrubber::close);
-        removed = follower.turnedAway()
+        removed = viewKeeper
+                .turnedAway()
                 .thenApplyAsync(
                         reason -> {
-                            if (follower.confirm().join()) {
+                            if (viewKeeper.confirm().join()) {
                                 reconciler.retire(view.get());
                             }
                             return reason;
@@ -208,8 +209,8 @@ final class RunningMember implements Member {
         startCheck.start();
         reconciler.start();
         pieces.register(reconciler::close);
-        follower.answerKnocks(quarantine::noteEmpty);
-        quarantine.start(stored, () -> follower.start(reconciler::found, reconciler::join));
+        viewKeeper.answerKnocks(quarantine::noteEmpty);
+        quarantine.start(stored, () -> viewKeeper.start(reconciler::found, reconciler::join));
         adoption.start();
         new ForeignFolder(transport, view, quarantine, reconciler).watch(calls);
     }
@@ -305,7 +306,7 @@ final class RunningMember implements Member {
                 .orElseGet(reconciler::health);
         // Its own shards show whether a server is in touch, if it has any.
         boolean bare = copies.held().stream().allMatch(shard -> shard == Shard.CATALOG);
-        return health.ready() && bare && follower.isCutOff()
+        return health.ready() && bare && viewKeeper.isCutOff()
                 ? new Health(false, "waiting to hear from the leader of any shard")
                 : health;
     }

@@ -33,7 +33,8 @@ class LayersTest {
             List.of("shard.loss"),
             List.of("shard.copy"),
             List.of("shard.query", "shard.warm", "shard.backup"),
-            List.of("shard.order", "shard.steward", "load"),
+            List.of("shard.order", "shard.aside", "load"),
+            List.of("shard.steward"),
             // What the catalog's leader runs.
             List.of("control.place", "control.carry", "balance"),
             List.of("control.term", "upgrade"),

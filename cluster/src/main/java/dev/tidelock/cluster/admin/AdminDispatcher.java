@@ -33,8 +33,8 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.catalog.Subject;
 import dev.tidelock.cluster.control.Controller;
 import dev.tidelock.cluster.control.join.Adoption;
-import dev.tidelock.cluster.control.join.Follower;
 import dev.tidelock.cluster.control.join.Quarantine;
+import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.control.term.Changes;
 import dev.tidelock.cluster.load.Ranking;
 import dev.tidelock.cluster.memory.MemoryPlan;
@@ -80,7 +80,7 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     private final String self;
     private final CatalogView view;
-    private final Follower follower;
+    private final ViewKeeper viewKeeper;
     private final Quarantine quarantine;
     private final Adoption adoption;
     private final Calls calls;
@@ -98,7 +98,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     public AdminDispatcher(
             String self,
             CatalogView view,
-            Follower follower,
+            ViewKeeper viewKeeper,
             Quarantine quarantine,
             Adoption adoption,
             Calls calls,
@@ -111,7 +111,7 @@ public final class AdminDispatcher implements ClusterAdmin {
         this.transport = transport;
         this.self = self;
         this.view = view;
-        this.follower = follower;
+        this.viewKeeper = viewKeeper;
         this.quarantine = quarantine;
         this.adoption = adoption;
         this.calls = calls;
@@ -126,7 +126,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     private AdminDispatcher(AdminDispatcher desk, AdminCall only) {
         self = desk.self;
         view = desk.view;
-        follower = desk.follower;
+        viewKeeper = desk.viewKeeper;
         quarantine = desk.quarantine;
         adoption = desk.adoption;
         calls = desk.calls;
@@ -258,7 +258,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     @Override
     public Membership.Recovered recover(Membership.Recover request) {
         fresh();
-        return versioned(made -> new Recovery(view, follower, calls, leaderCalls).recover(request, made));
+        return versioned(made -> new Recovery(view, viewKeeper, calls, leaderCalls).recover(request, made));
     }
 
     @Override
@@ -463,7 +463,7 @@ public final class AdminDispatcher implements ClusterAdmin {
         if (look.catalog().deployed(connector) != null || !look.unconfirmed()) {
             return look;
         }
-        if (!Waiting.result(follower.confirm())) {
+        if (!Waiting.result(viewKeeper.confirm())) {
             throw Waiting.unavailable(
                     "this server does not know the connector '" + connector + "', and cannot reach the catalog");
         }
@@ -473,7 +473,7 @@ public final class AdminDispatcher implements ClusterAdmin {
     /** A question is answered in an outage too, so it waits for the confirmation only briefly. */
     private Look look() {
         requireCluster();
-        CompletableFuture<Boolean> confirmed = Time.completeOnTimeout(follower.confirm(), false, CONFIRM_PATIENCE);
+        CompletableFuture<Boolean> confirmed = Time.completeOnTimeout(viewKeeper.confirm(), false, CONFIRM_PATIENCE);
         fresh();
         boolean unconfirmed = !Waiting.result(confirmed);
         return new Look(view.get(), unconfirmed);
@@ -481,7 +481,7 @@ public final class AdminDispatcher implements ClusterAdmin {
 
     Catalog fresh() {
         requireCluster();
-        Waiting.result(follower.refresh());
+        Waiting.result(viewKeeper.refresh());
         return view.get();
     }
 

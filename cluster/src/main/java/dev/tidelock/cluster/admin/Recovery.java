@@ -11,8 +11,8 @@ import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.History;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
-import dev.tidelock.cluster.control.join.Follower;
 import dev.tidelock.cluster.control.join.StartCheck;
+import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.control.restore.Mending;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Deadline;
@@ -38,13 +38,13 @@ final class Recovery {
     private static final Duration MEND_PATIENCE = Duration.ofMinutes(2);
 
     private final CatalogView view;
-    private final Follower follower;
+    private final ViewKeeper viewKeeper;
     private final Calls calls;
     private final LeaderCalls leaders;
 
-    Recovery(CatalogView view, Follower follower, Calls calls, LeaderCalls leaders) {
+    Recovery(CatalogView view, ViewKeeper viewKeeper, Calls calls, LeaderCalls leaders) {
         this.view = view;
-        this.follower = follower;
+        this.viewKeeper = viewKeeper;
         this.calls = calls;
         this.leaders = leaders;
     }
@@ -94,7 +94,7 @@ final class Recovery {
     }
 
     private Census census() {
-        Set<String> heard = follower.fetchFrom(view.get().memberIds(), Duration.ofSeconds(3));
+        Set<String> heard = viewKeeper.fetchFrom(view.get().memberIds(), Duration.ofSeconds(3));
         Catalog catalog = view.get();
         Census census = Census.take(catalog, calls, catalog.memberIds());
         for (String server : catalog.memberIds()) {

@@ -13,7 +13,7 @@ import dev.tidelock.cluster.catalog.Catalog;
 import dev.tidelock.cluster.catalog.CatalogView;
 import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.cluster.control.Controller;
-import dev.tidelock.cluster.control.join.Follower;
+import dev.tidelock.cluster.control.join.ViewKeeper;
 import dev.tidelock.cluster.rpc.Calls;
 import dev.tidelock.cluster.rpc.Method;
 import dev.tidelock.cluster.rpc.Waiting;
@@ -47,7 +47,7 @@ public final class Revocations {
 
     private final String self;
     private final CatalogView view;
-    private final Follower follower;
+    private final ViewKeeper viewKeeper;
     private final Calls calls;
     private final LeaderCalls leaders;
     private final Supplier<Doorkeeper> doorkeeper;
@@ -61,13 +61,13 @@ public final class Revocations {
             String self,
             Catalog stored,
             CatalogView view,
-            Follower follower,
+            ViewKeeper viewKeeper,
             Calls calls,
             LeaderCalls leaders,
             Supplier<Doorkeeper> doorkeeper) {
         this.self = self;
         this.view = view;
-        this.follower = follower;
+        this.viewKeeper = viewKeeper;
         this.calls = calls;
         this.leaders = leaders;
         this.doorkeeper = doorkeeper;
@@ -128,7 +128,7 @@ public final class Revocations {
 
     private boolean enforce(Order order, Copies copies) {
         if (!inCatalog.contains(order.token())) {
-            follower.fetchFrom(List.of(order.source()), PATIENCE);
+            viewKeeper.fetchFrom(List.of(order.source()), PATIENCE);
             followView();
         }
         if (!inCatalog.contains(order.token())) {

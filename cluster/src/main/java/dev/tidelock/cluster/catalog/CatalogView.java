@@ -35,7 +35,7 @@ public final class CatalogView {
     private static final Duration EDITION_LIFE_PER_SERVER = Duration.ofNanos(500_000);
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    // Most followers ask for the same span, and a thousand may do so at once.
+    // Most servers ask for the same span, and a thousand may do so at once.
     private final ConcurrentMap<Span, ByteString> deltas =
             CacheBuilder.newBuilder().maximumSize(64).<Span, ByteString>build().asMap();
     private final ObservedMoves observedMoves = new ObservedMoves();
@@ -105,7 +105,7 @@ public final class CatalogView {
 
     /**
      * As {@link #deltaSince}, but only up to a recent version, which is {@code atLeast} if this server has that. While
-     * the catalog changes fast, a thousand followers would otherwise each need a delta of their own.
+     * the catalog changes fast, a thousand servers would otherwise each need a delta of their own.
      */
     public ByteString sharedDeltaSince(long version, long atLeast) {
         long wanted = Math.min(atLeast, catalog.version());

@@ -321,6 +321,4 @@ class TrueRefusalsTest {
         cluster.run(1500);
         assertThat(low.completions()).isEqualTo(45);
     }
-
-
 }

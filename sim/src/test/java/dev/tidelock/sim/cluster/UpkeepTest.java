@@ -75,7 +75,7 @@ class UpkeepTest {
 
     /** By the table's clock, which falls behind, they end in the opposite order. */
     @Test
-void handoversMakeNoRetryLateOrEarly() {
+    void handoversMakeNoRetryLateOrEarly() {
         Lockstep cluster = new Lockstep(
                 "(in, work, result, out, failed) { jobs<\"\", \"90s\", 3, 9>(in, work, result, out, failed) }", "");
         cluster.open("in").putAll(List.of(item(1), item(2), item(3)));
@@ -93,7 +93,6 @@ void handoversMakeNoRetryLateOrEarly() {
             for (int turn = 0; turn < 7; turn++) {
                 cluster.run(370);
                 handOverWithSlowCommits(cluster);
-                
             }
         }
         cluster.host(0).saveMillis = 0;

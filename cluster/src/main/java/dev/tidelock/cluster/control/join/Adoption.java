@@ -96,7 +96,7 @@ public final class Adoption {
         }
         List<Quarantine.Candidate> present = ofOneCluster(calls.answers(
                         quarantine.candidates(),
-                        each -> calls.call(each.server().id(), Queries.SURVEY, false, Follower.FETCH_TIMEOUT))
+                        each -> calls.call(each.server().id(), Queries.SURVEY, false, ViewKeeper.FETCH_TIMEOUT))
                 .keySet());
         List<String> ids = ids(present);
         List<String> missing =
@@ -145,7 +145,7 @@ public final class Adoption {
         // A release closes the connections of the quarantine, so this server's comes last, and no answer need arrive.
         var _ = calls.answers(
                 holders.stream().filter(server -> !server.equals(self)).toList(),
-                server -> calls.call(server, RELEASE, plan.clusterId(), Follower.FETCH_TIMEOUT));
+                server -> calls.call(server, RELEASE, plan.clusterId(), ViewKeeper.FETCH_TIMEOUT));
         quarantine.release(plan.clusterId());
         return plan.clusterId();
     }

@@ -54,7 +54,7 @@ final class Contact {
 
     synchronized void catalogWasSilent() {
         if (outage == null) {
-            outage = Deadline.after(GRACE.plus(Follower.spread(
+            outage = Deadline.after(GRACE.plus(ViewKeeper.spread(
                     GRACE_PER_SERVER, view.get().servers().rows().size())));
         } else if (outage.passed() && !searching) {
             searching = true;

@@ -119,9 +119,9 @@ final class Founding {
                 && !config.founders().contains(config.self().peer())) {
             // So many come at once that each takes its turn, and first tries one founder, to spare the others'
             // handshakes.
-            Waiting.sleep(Follower.spread(JOIN_SPREAD_PER_SERVER, config.expectedServers()));
+            Waiting.sleep(ViewKeeper.spread(JOIN_SPREAD_PER_SERVER, config.expectedServers()));
             var _ = fetch.apply(Set.copyOf(
-                    identify(List.of(Follower.anyOf(config.founders()))).values()));
+                    identify(List.of(ViewKeeper.anyOf(config.founders()))).values()));
         }
         if (isInDoubt(view.get())
                 && !config.standsAlone()
@@ -130,7 +130,7 @@ final class Founding {
         }
         Deadline complain = Deadline.after(Duration.ofSeconds(20));
         Map<String, String> founders = new HashMap<>();
-        for (Duration pause = Follower.MIN_RETRY; isInDoubt(view.get()); pause = Follower.backOff(pause)) {
+        for (Duration pause = ViewKeeper.MIN_RETRY; isInDoubt(view.get()); pause = ViewKeeper.backOff(pause)) {
             long version = view.get().version();
             // Identifying takes a connection of its own, and a thousand servers may be waiting.
             List<String> unknown = config.founders().stream()
@@ -228,7 +228,7 @@ final class Founding {
     private String identify(String address) {
         return address.equals(config.self().peer())
                 ? transport.serverId()
-                : Waiting.result(transport.identify(address, Follower.FETCH_TIMEOUT));
+                : Waiting.result(transport.identify(address, ViewKeeper.FETCH_TIMEOUT));
     }
 
     void knock(Collection<String> founders) {

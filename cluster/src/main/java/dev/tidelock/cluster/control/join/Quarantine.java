@@ -114,14 +114,14 @@ public final class Quarantine {
             transport.onStranger(stranger -> {
                 var _ = calls.background(() -> release(stranger.clusterId()));
             });
-            repeat(() -> release(greet(Follower.anyOf(addresses)).clusterId()));
+            repeat(() -> release(greet(ViewKeeper.anyOf(addresses)).clusterId()));
         }
         config.founders().forEach(seed -> repeat(() -> visit(seed, own)));
     }
 
     private void repeat(Runnable attempt) {
         var _ = calls.background(() -> {
-            for (Duration pause = Follower.MIN_RETRY; held != null; pause = Follower.backOff(pause)) {
+            for (Duration pause = ViewKeeper.MIN_RETRY; held != null; pause = ViewKeeper.backOff(pause)) {
                 try {
                     attempt.run();
                 } catch (ClusterException e) {
@@ -138,7 +138,7 @@ public final class Quarantine {
             release(greeting.clusterId());
         } else if (held != null && !greeting.serverId().equals(own.server().id())) {
             transport.setAddress(greeting.serverId(), seed);
-            calls.call(greeting.serverId(), GATHER, own, Follower.FETCH_TIMEOUT).all().stream()
+            calls.call(greeting.serverId(), GATHER, own, ViewKeeper.FETCH_TIMEOUT).all().stream()
                     // What a server has said of itself may be later than hearsay.
                     .filter(other -> other.server().id().equals(greeting.serverId())
                             || !config.founders().contains(own.server().peer()))
@@ -159,7 +159,7 @@ public final class Quarantine {
     }
 
     private Greeting greet(String address) {
-        return Waiting.result(transport.inquire(address, Follower.FETCH_TIMEOUT));
+        return Waiting.result(transport.inquire(address, ViewKeeper.FETCH_TIMEOUT));
     }
 
     /** The seeds that answer. */

@@ -36,7 +36,7 @@ public final class StartCheck {
 
     private final Calls calls;
     private final CatalogView view;
-    private final Follower follower;
+    private final ViewKeeper viewKeeper;
     private final Copies copies;
     private final Set<Integer> cleared = ConcurrentHashMap.newKeySet();
 
@@ -45,10 +45,10 @@ public final class StartCheck {
 
     private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
 
-    public StartCheck(Calls calls, CatalogView view, Follower follower, Copies copies) {
+    public StartCheck(Calls calls, CatalogView view, ViewKeeper viewKeeper, Copies copies) {
         this.calls = calls;
         this.view = view;
-        this.follower = follower;
+        this.viewKeeper = viewKeeper;
         this.copies = copies;
     }
 
@@ -98,8 +98,8 @@ public final class StartCheck {
 
     private void ask(String server) {
         try {
-            Standing standing = calls.call(server, STANDING, true, Follower.FETCH_TIMEOUT);
-            follower.fetchFrom(List.of(server), Follower.FETCH_TIMEOUT);
+            Standing standing = calls.call(server, STANDING, true, ViewKeeper.FETCH_TIMEOUT);
+            viewKeeper.fetchFrom(List.of(server), ViewKeeper.FETCH_TIMEOUT);
             if (view.get().history().contains(standing.version())) {
                 heard.add(server);
                 cleared.addAll(Sets.intersection(standing.cleared(), copies.held()));

@@ -242,7 +242,7 @@ final class Endpoint implements Transport, Loop {
                         hearHello(other);
                         other.hearHello(this);
                         if (!other.sharesCluster(this)) {
-                            var stranger = new Greeting(clusterId, id);
+                            var stranger = new Greeting(clusterId, id, levels);
                             other.execute(() -> other.strangerListeners.forEach(listener -> listener.accept(stranger)));
                         }
                         greeted.accept(other);
@@ -342,7 +342,7 @@ final class Endpoint implements Transport, Loop {
                 target,
                 timeout.toNanos(),
                 why -> result.completeExceptionally(new IOException(target + ": " + why)),
-                other -> result.complete(new Greeting(other.clusterId, other.id)));
+                other -> result.complete(new Greeting(other.clusterId, other.id, other.levels)));
         return result;
     }
 

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * Finds the cluster, and keeps this server's view of the catalog fresh: from the catalog's leader by heartbeats, and
  * from any other server while that one is silent.
  */
-public final class Follower {
-    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+public final class ViewKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(ViewKeeper.class);
 
     static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
 
@@ -69,7 +69,7 @@ public final class Follower {
     /** Whether this server started with an empty folder, and has not been let in since. */
     private volatile boolean newcomer;
 
-    public Follower(
+    public ViewKeeper(
             MemberConfig config, Transport transport, Calls calls, CatalogView view, Leaders leaders, Copies copies) {
         this.config = config;
         this.calls = calls;

@@ -1,0 +1,2 @@
+/** The copies that a server keeps unused, since they may hold what their shards lack. */
+package dev.tidelock.cluster.shard.aside;
