@@ -1,5 +1,6 @@
 package dev.tidelock.cluster.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidelock.compiler.Plan;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.Connector;
@@ -10,13 +11,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /** A deployment in full. It is large, so only the catalog's own copies keep it. */
-public record Definition(Connector connector, List<PlacementRule> placement, Plan plan, Overrides overrides) {
+public record Definition(Connector connector, List<PlacementRule> placement, Plan plan, @JsonProperty("overrides") Intent intent) {
     public Definition {
-        overrides = Objects.requireNonNullElse(overrides, Overrides.NONE);
+        intent = Objects.requireNonNullElse(intent, Intent.Flagged.NONE);
     }
 
     public Definition(Connector connector, List<PlacementRule> placement, Plan plan) {
-        this(connector, placement, plan, Overrides.NONE);
+        this(connector, placement, plan, Intent.Flagged.NONE);
     }
 
     /** By name. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param stranded the buffers and cells that no put can reach, but acknowledged items can
  * @param formerReaders take ports that have left a running total
  * @param suspects by the end at which a letter would leave. Null if release 0.4 wrote this
- * @param dropped how many items the change dropped, or took from the dead letters, as its {@link Overrides} said
+ * @param dropped how many items the change dropped, or took from the dead letters, as its {@link Intent} said
  * @param renames of all changes since the connector last had no dead letters, oldest first
  * @param tracedSince the deployment since which {@code renames} also says what is gone. Release 0.4 left that out
  */

@@ -453,7 +453,7 @@ public final class Controller implements Copy.CatalogDuty {
                 roster,
                 deployer,
                 new Undeploys(writer, deployer, rollouts),
-                new Purges(writer, deployer, rollouts),
+                new Purges(writer, deployer),
                 new LetterReleases(writer, deployer, rollouts),
                 new Departures(writer, view),
                 moves,

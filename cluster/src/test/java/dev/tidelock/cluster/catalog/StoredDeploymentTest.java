@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.catalog.Fetching.Fetch;
 import dev.tidelock.cluster.control.carry.Bequest;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -75,6 +77,28 @@ class StoredDeploymentTest {
                         .filter(field -> !field.matches(".*=(null|0|false)"))
                         .collect(Collectors.joining(" ")))
                 .isEqualTo("name=c " + written);
+    }
+
+    @Test
+    void anIntentIsStoredAsTheLastReleaseStoredIt() {
+        var progress = new Intent.Progress(2, List.of("id"));
+        Definition plain = Bequest.define("main(a, b) { fifo1(a, b) }");
+        Map.of(
+                        new Intent.Flagged(List.of("a=b"), List.of("c")),
+                        "{'keep':['a=b'],'drop':['c'],'purge':null,'letters':[],'progress':{'count':0,'found':[]}}",
+                        new Intent.Purge("call", "c"),
+                        "{'keep':[],'drop':['c'],'purge':'call','letters':[],'progress':{'count':0,'found':[]}}",
+                        new Intent.Spent("call", progress),
+                        "{'keep':[],'drop':[],'purge':'call','letters':[],'progress':{'count':2,'found':['id']}}",
+                        new Intent.Release("call", List.of(new Intent.Letter(1, "d", 7, "c")), progress),
+                        "{'keep':[],'drop':[],'purge':'call','letters':[{'deployment':1,'buffer':'d','number':7,'origin':'c','past':[]}],"
+                                + "'progress':{'count':2,'found':['id']}}")
+                .forEach((intent, written) -> {
+                    ByteString stored = Codec.write(new Definition(plain.connector(), List.of(), plain.plan(), intent));
+
+                    assertThat(stored.toStringUtf8()).contains(("'overrides':" + written).replace('\'', '"'));
+                    assertThat(Codec.read(stored, Definition.class).intent()).isEqualTo(intent);
+                });
     }
 
     private static String brief(JsonNode value) {

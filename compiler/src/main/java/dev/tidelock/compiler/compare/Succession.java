@@ -194,6 +194,13 @@ public final class Succession {
                 .anyMatch(holder -> holder.name().equals(name) && !holder.hasSlot(name));
     }
 
+    /** Whether that buffer of the new connector is one of several in a holder. */
+    public boolean isPartOfNewRow(String name) {
+        return next.profiles.stream()
+                .map(Profile::holder)
+                .anyMatch(holder -> holder.slots().size() > 1 && holder.hasSlot(name));
+    }
+
     /** Whether later items of a holder's writers, or else of new ones, could reach one of its readers before its own. */
     public boolean canBePassed(Holder holder, boolean byNewWriter) {
         Profile profile = Objects.requireNonNull(profiles.get(holder));

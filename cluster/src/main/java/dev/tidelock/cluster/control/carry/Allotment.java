@@ -8,8 +8,8 @@ import dev.tidelock.cluster.catalog.Heirs.Entrance;
 import dev.tidelock.cluster.catalog.Heirs.Heir;
 import dev.tidelock.cluster.catalog.Heirs.Holding;
 import dev.tidelock.cluster.catalog.Heirs.Share;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Slot;
 import dev.tidelock.engine.Stock;
@@ -114,7 +114,7 @@ public final class Allotment {
      *
      * @return whether it left
      */
-    boolean release(Overrides.Letter letter) {
+    boolean release(Intent.Letter letter) {
         String end = letter.origin();
         Buffer origin = end == null ? null : buffers.get(Buffer.nameAt(end));
         if (end == null || (origin != null && isLease(origin, end))) {
@@ -154,7 +154,7 @@ public final class Allotment {
     }
 
     /** False if it has been taken meanwhile. */
-    private boolean cutOut(Overrides.Letter letter) {
+    private boolean cutOut(Intent.Letter letter) {
         long place = letter.number() - fronts.getOrDefault(letter.buffer(), 0L);
         for (List<Share> filling : letters()) {
             int index = Iterables.indexOf(

@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.control.carry;
 
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.compiler.compare.Position;
 import dev.tidelock.compiler.compare.Succession;
@@ -53,15 +53,15 @@ final class CarryOver {
     private final Function<Holder, List<Stock>> stocks;
     private final ItemHistories itemHistories;
 
-    /** See {@link Overrides#kept}. */
+    /** See {@link Intent.Flagged#kept}. */
     private final List<String> keptByOperator;
 
-    /** See {@link Overrides#namedHeirs}. */
+    /** See {@link Intent.Flagged#namedHeirs}. */
     private final Map<String, String> namedHeirs;
 
-    CarryOver(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Overrides overrides) {
-        this.keptByOperator = overrides.kept();
-        this.namedHeirs = overrides.namedHeirs();
+    CarryOver(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Flags flags, List<Intent.Letter> letters) {
+        this.keptByOperator = flags.kept;
+        this.namedHeirs = flags.namedHeirs;
         this.succession = succession;
         this.stocks = stocks;
         this.itemHistories = new ItemHistories(succession, past, stocks);
@@ -91,8 +91,8 @@ final class CarryOver {
                         holder,
                         "a ring of tokens that steers " + (contents(holder) == 1 ? "it" : "them")
                                 + " would start afresh"));
-        Set<String> origins = overrides.letters().stream()
-                .map(Overrides.Letter::origin)
+        Set<String> origins = letters.stream()
+                .map(Intent.Letter::origin)
                 .filter(Objects::nonNull)
                 .flatMap(end -> Stream.of(end, Buffer.nameAt(end)))
                 .collect(Collectors.toSet());
@@ -101,7 +101,7 @@ final class CarryOver {
                         .filter(match -> withItems.contains(match.before()))
                         .toList(),
                 succession.stranded(holder -> withItems.contains(holder) || holder.hasSlotIn(origins)),
-                overrides.letters());
+                letters);
         present = itemHistories.present();
     }
 

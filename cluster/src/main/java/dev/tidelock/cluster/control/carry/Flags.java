@@ -2,11 +2,13 @@ package dev.tidelock.cluster.control.carry;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.tidelock.cluster.ClusterException;
-import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
+import dev.tidelock.compiler.compare.Succession.Slot;
 import dev.tidelock.model.NearNames;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,36 +18,34 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Checks the names in an operator's {@code --keep} and {@code --drop}. Each means one buffer or cell, as `inspect` lists them. */
+/** An operator's {@code --keep} and {@code --drop}. Each name means one buffer or cell, as `inspect` lists them. */
 final class Flags {
-    private final Overrides overrides;
+    /** See {@link Intent.Flagged#kept}. */
+    final List<String> kept;
+
+    /** See {@link Intent.Flagged#namedHeirs}. */
+    final Map<String, String> namedHeirs;
+
+    private final List<String> dropped;
     private final Succession succession;
 
-    /** By buffer and cell. */
+    /** By old buffer and cell. */
     private final Map<String, Match> matches = new LinkedHashMap<>();
 
-    Flags(Overrides overrides, Succession succession) {
-        this.overrides = overrides;
+    /** Throws if a name is unknown, or the flags contradict each other. Only a deploy has any. */
+    Flags(Intent intent, Succession succession) {
+        Intent.Flagged flags = intent instanceof Intent.Flagged given ? given : Intent.Flagged.NONE;
         this.succession = succession;
+        kept = flags.kept();
+        namedHeirs = flags.namedHeirs();
+        dropped = flags.drop();
         for (Match match : succession.matches()) {
             match.before().slots().forEach(slot -> matches.put(slot.name(), match));
         }
-    }
-
-    void requireClear() {
-        List<String> kept = overrides.kept();
-        Stream.concat(kept.stream(), dropped().stream()).forEach(this::requireKnown);
+        Stream.concat(kept.stream(), dropped.stream()).forEach(this::requireKnown);
         for (String name : kept) {
-            if (overrides.drop().contains(name)) {
-                throw badRequest("--keep and --drop both name "
-                        + Difference.called(holder(name).kind(), name));
-            }
-        }
-        for (String entry : overrides.keep()) {
-            int sign = entry.indexOf('=');
-            if (sign >= 0
-                    && !entry.substring(sign + 1).equals(overrides.namedHeirs().get(entry.substring(0, sign)))) {
-                throw badRequest("--keep names two heirs for " + entry.substring(0, sign));
+            if (dropped.contains(name)) {
+                throw badRequest("--keep and --drop both name " + Difference.called(match(name).before().kind(), name));
             }
         }
     }
@@ -62,40 +62,33 @@ final class Flags {
         }
     }
 
-    /**
-     * See {@link Inheritance#contestedNames}.
-     *
-     * @param kept the matches whose contents go to their heirs
-     */
-    Set<String> contested(List<Match> kept) {
+    /** See {@link Inheritance#contestedNames}. They do not depend on what is held, which may change until the connector is paused. */
+    Set<String> contested() {
         Set<String> contested = new LinkedHashSet<>();
-        Stream.of(overrides.kept(), dropped(), overrides.namedHeirs().values())
+        Stream.of(kept, dropped, namedHeirs.values())
                 .flatMap(Collection::stream)
                 .filter(succession::namesRow)
                 .forEach(contested::add);
-        dropped().stream().filter(name -> holder(name).slots().size() > 1).forEach(contested::add);
-        overrides.namedHeirs().forEach((name, heir) -> {
-            Holder before = holder(name);
-            boolean amongSeveral = kept.stream()
-                    .filter(match -> match.before().equals(before))
-                    .anyMatch(match -> requireNonNull(match.heir()).slots().size() > 1);
+        dropped.stream().filter(name -> slots(name).size() > 1).forEach(contested::add);
+        kept.stream().filter(name -> !kept.containsAll(slots(name))).forEach(contested::add);
+        namedHeirs.forEach((name, heir) -> {
             // That release ignores a NEW which the old holder has as its name too.
-            Holder successor = requireNonNull(matches.get(name)).heir();
-            boolean ignored = before.names().contains(heir) && successor != null && !successor.hasSlot(heir);
-            if (amongSeveral || before.slots().size() > 1 || ignored) {
+            Holder successor = match(name).heir();
+            boolean ignored = match(name).before().names().contains(heir) && successor != null && !successor.hasSlot(heir);
+            if (slots(name).size() > 1 || succession.isPartOfNewRow(heir) || ignored) {
                 contested.add(name);
             }
         });
         return contested;
     }
 
-    /** Every release purges just the buffer that is named. */
-    private List<String> dropped() {
-        return overrides.purge() == null ? overrides.drop() : List.of();
+    /** Of the row that has that buffer. */
+    private List<String> slots(String name) {
+        return Lists.transform(match(name).before().slots(), Slot::name);
     }
 
-    private Holder holder(String name) {
-        return requireNonNull(matches.get(name)).before();
+    private Match match(String name) {
+        return requireNonNull(matches.get(name));
     }
 
     private static ClusterException badRequest(String message) {

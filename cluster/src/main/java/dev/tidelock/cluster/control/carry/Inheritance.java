@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Heirs;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.compiler.compare.Succession.Holder;
 import dev.tidelock.compiler.compare.Succession.Match;
@@ -15,7 +15,6 @@ import dev.tidelock.model.End;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +30,7 @@ public final class Inheritance {
     private final Allotment allotment;
     private final List<String> losses = new ArrayList<>();
     private final List<String> restarts = new ArrayList<>();
-    private final Set<String> contestedNames = new LinkedHashSet<>();
+    private Set<String> contestedNames = Set.of();
     private Lineage lineage = Lineage.NONE;
     private @Nullable Lineage present;
     private long dropped;
@@ -42,13 +41,13 @@ public final class Inheritance {
         stocks.forEach(stock -> unassigned.put(Layouts.EndName.of(stock), stock));
         allotment = new Allotment(stocks, after);
         if (before == null) {
-            drop(after.overrides().drop());
+            drop(after.intent().drop());
             lineage = lineage.with(dropped, List.of(), null);
         } else {
             bequeath(
                     new Succession(before.connector(), before.plan(), after.connector(), after.plan()),
                     layout,
-                    after.overrides());
+                    after.intent());
         }
         undelivered(List.copyOf(unassigned.values()), layout)
                 .forEach(stock -> losses.add(Difference.holds(stock)
@@ -98,22 +97,21 @@ public final class Inheritance {
                 .toList();
     }
 
-    private void bequeath(Succession succession, Layout layout, Overrides overrides) {
+    private void bequeath(Succession succession, Layout layout, Intent intent) {
         Lineage past = requireNonNull(layout.lineage());
-        var flags = new Flags(overrides, succession);
-        flags.requireClear();
-        drop(overrides.drop());
-        CarryOver carryOver = new CarryOver(succession, this::stocks, past, overrides);
+        var flags = new Flags(intent, succession);
+        List<Intent.Letter> letters = intent instanceof Intent.Release release ? release.letters() : List.of();
+        drop(intent.drop());
+        CarryOver carryOver = new CarryOver(succession, this::stocks, past, flags, letters);
         losses.addAll(carryOver.losses);
         restarts.addAll(carryOver.restarts);
         present = carryOver.present;
-        Map<String, String> named = overrides.namedHeirs();
         Set<Match> carried = Set.copyOf(carryOver.carried);
         for (Match match : carryOver.kept) {
             Holder heir = requireNonNull(match.heir());
             boolean withItems = carried.contains(match);
             allotment
-                    .hand(stocks(match.before()), heir, withItems ? named : Map.of())
+                    .hand(stocks(match.before()), heir, withItems ? flags.namedHeirs : Map.of())
                     .filter(_ -> withItems)
                     .ifPresent(stock -> losses.add(Difference.holds(stock)
                             + ", and --keep leaves no room for that in " + Difference.called(heir)
@@ -122,7 +120,7 @@ public final class Inheritance {
                 heir.slots().forEach(slot -> allotment.notePurpose(slot, succession.purpose(match, slot)));
             }
         }
-        contestedNames.addAll(flags.contested(carryOver.kept));
+        contestedNames = flags.contested();
         for (Match match : succession.matches()) {
             stocks(match.before()).forEach(stock -> unassigned.remove(Layouts.EndName.of(stock)));
         }
@@ -131,7 +129,7 @@ public final class Inheritance {
             renames.addAll(past.renames());
             carryOver.waysBack(layout.id(), restarts::add).ifPresent(renames::add);
         }
-        for (Overrides.Letter letter : overrides.letters()) {
+        for (Intent.Letter letter : letters) {
             if (letter.deployment() == layout.id() && allotment.release(letter)) {
                 dropped++;
             }

@@ -8,8 +8,8 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.StateNames;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.compiler.compare.Position;
@@ -173,7 +173,7 @@ final class ItemHistories {
     }
 
     /** @param carried the matches whose items go to their heirs */
-    Lineage next(List<Match> carried, List<String> stranded, List<Overrides.Letter> letters) {
+    Lineage next(List<Match> carried, List<String> stranded, List<Intent.Letter> letters) {
         Table<EditKind, String, Long> marks = TreeBasedTable.create();
         Map<Holder, Long> counts = new HashMap<>();
         Map<Holder, Long> ends = new HashMap<>();
@@ -198,7 +198,7 @@ final class ItemHistories {
         succession.matches().stream()
                 .filter(match -> match.heir() != null)
                 .forEach(match -> match.before().slots().forEach(slot -> heirs.put(slot.name(), match.heir())));
-        for (Overrides.Letter letter : letters) {
+        for (Intent.Letter letter : letters) {
             String end = letter.origin();
             Holder heir = end == null ? null : heirs.getOrDefault(end, heirs.get(Buffer.nameAt(end)));
             if (heir != null) {

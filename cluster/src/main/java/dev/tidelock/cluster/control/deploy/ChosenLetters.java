@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.tidelock.cluster.api.Dead;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.shard.query.Letters;
 import dev.tidelock.model.DeadLetter;
 import java.util.ArrayList;
@@ -27,9 +27,9 @@ final class ChosenLetters {
     }
 
     /** Those of the first run that has any which were not found before. Empty at the end. */
-    List<Overrides.Letter> next(Layout running, Letters letters) {
+    List<Intent.Letter> next(Layout running, Letters letters) {
         long deployment = running.id();
-        List<Overrides.Letter> found = new ArrayList<>();
+        List<Intent.Letter> found = new ArrayList<>();
         while (found.isEmpty() && !sought.isEmpty() && letters.hasMore()) {
             String buffer = letters.buffer();
             for (Letters.Sealed letter : letters.next()) {
@@ -38,12 +38,12 @@ final class ChosenLetters {
                 }
                 DeadLetter.Cause cause = letter.open().cause();
                 if (!retry) {
-                    found.add(new Overrides.Letter(deployment, buffer, letter.number(), null));
+                    found.add(new Intent.Letter(deployment, buffer, letter.number(), null));
                 } else if (cause != null) {
                     requireNonNull(running.lineage())
                             .wayBack(cause.buffer(), cause.deployment(), cause.number(), deployment)
                             .ifPresent(way -> found.add(
-                                    new Overrides.Letter(deployment, buffer, letter.number(), way.end(), way.past())));
+                                    new Intent.Letter(deployment, buffer, letter.number(), way.end(), way.past())));
                 }
             }
         }

@@ -10,8 +10,8 @@ import dev.tidelock.cluster.catalog.Deploying;
 import dev.tidelock.cluster.catalog.Deployment;
 import dev.tidelock.cluster.catalog.Edit;
 import dev.tidelock.cluster.catalog.ForgottenNames;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.catalog.RestoreMark;
 import dev.tidelock.cluster.catalog.State;
 import dev.tidelock.cluster.catalog.Subject;
@@ -57,7 +57,7 @@ public final class Deployer {
             Settings settings,
             String digest,
             Set<String> remoteSites,
-            Overrides overrides,
+            Intent intent,
             List<Integer> preferredShards,
             boolean upkeep) {}
 
@@ -136,13 +136,13 @@ public final class Deployer {
                 request.settings(),
                 digest,
                 remoteSites,
-                running == null ? Overrides.NONE : new Overrides(request.keep(), request.drop(), null),
+                running == null ? Intent.Flagged.NONE : new Intent.Flagged(request.keep(), request.drop()),
                 withBacklogs,
                 false);
         List<String> difference = new ArrayList<>();
         if (running != null) {
             Placed unsaved = place(new Edit(writer.committed()), recipe);
-            difference.addAll(difference(running.layout(), unsaved, stocks));
+            difference.addAll(difference(name, running.layout(), unsaved, stocks));
             if (!request.confirm()) {
                 return reply(request, unsaved.layout(), true, false, difference);
             }
@@ -173,40 +173,36 @@ public final class Deployer {
 
     /** Deploys a running connector again, to gather it on a server and keep it there. The caller holds its lock. */
     public void placeAgain(String name, @Nullable String server) {
-        Definition present = writer.definition(
-                writer.committed().requireDeployed(name).layout().id());
-        placeAgain(
-                name,
-                server,
-                present == null ? Overrides.NONE : present.overrides().spent(dropped(name)));
+        placeAgain(name, server, lastUpkeep(name).<Intent>map(spent -> spent).orElse(Intent.Flagged.NONE));
     }
 
-    /** Null unless that call made the running layout. */
-    @Nullable
-    Overrides earlierTry(Layout running, String callId) {
+    /** Makes a change to the same connector, and returns its call's progress. The caller holds its lock. */
+    Intent.Progress keepUp(String name, Intent.Upkeep upkeep) {
+        Layout running = writer.committed().requireDeployed(name).layout();
+        var _ = rollouts.glance(name, running);
+        placeAgain(name, running.keptAt(), upkeep);
+        return progress(name, upkeep.callId()).orElseThrow();
+    }
+
+    /** Empty unless that call made the running layout. */
+    Optional<Intent.Progress> progress(String name, String callId) {
+        return lastUpkeep(name).filter(spent -> spent.callId().equals(callId)).map(Intent.Spent::progress);
+    }
+
+    private Optional<Intent.Spent> lastUpkeep(String name) {
+        Layout running = writer.committed().requireDeployed(name).layout();
         Definition present = writer.definition(running.id());
-        return present != null && callId.equals(present.overrides().purge()) ? present.overrides() : null;
+        return present != null && present.intent() instanceof Intent.Upkeep upkeep
+                ? Optional.of(upkeep.after(Objects.requireNonNull(running.lineage()).dropped()))
+                : Optional.empty();
     }
 
-    /** Of the call that made the running layout, with what that change dropped. */
-    Overrides.Progress progress(String name) {
-        Definition present = writer.definition(
-                writer.committed().requireDeployed(name).layout().id());
-        return Objects.requireNonNull(present).overrides().spent(dropped(name)).progress();
-    }
-
-    long dropped(String name) {
-        return Objects.requireNonNull(
-                        writer.committed().requireDeployed(name).layout().lineage())
-                .dropped();
-    }
-
-    void placeAgain(String name, @Nullable String server, Overrides overrides) {
+    private void placeAgain(String name, @Nullable String server, Intent intent) {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition definition = writer.definition(running.id());
         if (definition == null) {
             ClusterException lost = Waiting.unavailable("its definition was lost when the catalog was recovered");
-            throw overrides.purge() == null ? Refusals.cannotMove(name, lost) : Refusals.cannotStop(name, lost);
+            throw intent instanceof Intent.Upkeep ? Refusals.cannotStop(name, lost) : Refusals.cannotMove(name, lost);
         }
         var recipe = new Recipe(
                 name,
@@ -215,7 +211,7 @@ public final class Deployer {
                 definition.plan().settings(),
                 running.digest(),
                 geography.remoteSites(),
-                overrides,
+                intent,
                 running.shards(),
                 true);
         writer.update(edit -> edit.put(new Deployment(
@@ -262,7 +258,7 @@ public final class Deployer {
         }
         slots.makeUsed(plan, edit);
         Definition definition =
-                new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()), recipe.overrides());
+                new Definition(recipe.connector(), recipe.rules(), plan.with(recipe.settings()), recipe.intent());
         edit.put(edit.version(), definition);
         String keptAt = Optional.ofNullable(running)
                 .map(Layout::keptAt)
@@ -286,7 +282,7 @@ public final class Deployer {
         }
     }
 
-    private List<String> difference(Layout running, Placed next, @Nullable List<Found> stocks) {
+    private List<String> difference(String name, Layout running, Placed next, @Nullable List<Found> stocks) {
         Definition after = next.definition();
         Definition before = writer.definitionBefore(running, next.layout(), after);
         List<String> lines = new ArrayList<>(
@@ -296,7 +292,10 @@ public final class Deployer {
         if (stocks == null) {
             lines.add("! what it holds is not known, since one of its shards does not answer");
         } else {
-            lines.addAll(Difference.ofItems(new Inheritance(stocks, running, before, after)));
+            var inheritance = new Inheritance(stocks, running, before, after);
+            // Once the change is logged, it may be too late.
+            Refusals.requireUncontested(name, inheritance, writer.committed().level());
+            lines.addAll(Difference.ofItems(inheritance));
         }
         return lines;
     }

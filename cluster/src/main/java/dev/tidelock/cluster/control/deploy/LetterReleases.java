@@ -2,11 +2,12 @@ package dev.tidelock.cluster.control.deploy;
 
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Dead;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,30 +19,26 @@ public record LetterReleases(CatalogWriter writer, Deployer deployer, Rollouts r
     public Dead.Outcome release(Dead.Choice request, boolean retry, String callId) {
         String name = request.connector();
         return deployer.whenSettled(name, () -> {
-            Overrides earlier =
-                    deployer.earlierTry(writer.committed().requireDeployed(name).layout(), callId);
-            if (earlier != null && earlier.progress().found().isEmpty()) {
+            Optional<Intent.Progress> earlier = deployer.progress(name, callId);
+            if (earlier.isPresent() && earlier.get().found().isEmpty()) {
                 throw new ClusterException(
                         ClusterException.Kind.UNCERTAIN,
                         "a server of an earlier release has moved some of the letters; `dead list` shows which are left");
             }
-            Overrides.Progress before = earlier == null ? Overrides.Progress.NONE : deployer.progress(name);
+            Intent.Progress before = earlier.orElse(Intent.Progress.NONE);
             var chosen = new ChosenLetters(request.ids(), before.found(), retry);
             long done = before.count();
             while (true) {
                 Layout running = writer.committed().requireDeployed(name).layout();
-                List<Overrides.Letter> letters = chosen.next(running, rollouts.letters(running));
+                List<Intent.Letter> letters = chosen.next(running, rollouts.letters(running));
                 if (letters.isEmpty()) {
                     LOG.info("{} {} dead letters of {}", retry ? "Retried" : "Dropped", done, name);
                     return chosen.outcome(done, rollouts.letters(running));
                 }
-                var progress = new Overrides.Progress(done, chosen.found());
+                var progress = new Intent.Progress(done, chosen.found());
                 try {
                     rollouts.settle(name);
-                    var _ = rollouts.glance(name, running);
-                    deployer.placeAgain(
-                            name, running.keptAt(), new Overrides(List.of(), List.of(), callId, letters, progress));
-                    done += deployer.dropped(name);
+                    done = deployer.keepUp(name, new Intent.Release(callId, letters, progress)).count();
                 } catch (ClusterException e) {
                     // A refusal would deny what has been done, so these letters count among those that stayed.
                     if (done == 0 || e.kind() == ClusterException.Kind.UNAVAILABLE) {

@@ -3,9 +3,8 @@ package dev.tidelock.cluster.control.deploy;
 import com.google.common.collect.Lists;
 import dev.tidelock.cluster.ClusterException;
 import dev.tidelock.cluster.api.Purge;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
-import dev.tidelock.cluster.control.rollout.Rollouts;
 import dev.tidelock.cluster.control.term.CatalogWriter;
 import dev.tidelock.model.NearNames;
 import java.util.List;
@@ -14,22 +13,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers `purge` at the catalog's leader. */
-public record Purges(CatalogWriter writer, Deployer deployer, Rollouts rollouts) {
+public record Purges(CatalogWriter writer, Deployer deployer) {
     private static final Logger LOG = LoggerFactory.getLogger(Purges.class);
 
     /** It is a change to the same connector, so both halves of a split buffer are dropped at one instant, between two steps. */
     public Purge.Reply purge(Purge request, String callId) {
         String name = request.connector();
         return deployer.whenSettled(name, () -> {
-            Layout running = writer.committed().requireDeployed(name).layout();
             // A repeat, after a lost answer, must not drop what has come since.
-            if (deployer.earlierTry(running, callId) == null) {
-                requirePurgeable(running, request);
-                var _ = rollouts.glance(name, running);
-                deployer.placeAgain(
-                        name, running.keptAt(), new Overrides(List.of(), List.of(request.buffer()), callId));
-            }
-            long dropped = deployer.progress(name).count();
+            long dropped = deployer.progress(name, callId)
+                    .orElseGet(() -> {
+                        requirePurgeable(writer.committed().requireDeployed(name).layout(), request);
+                        return deployer.keepUp(name, new Intent.Purge(callId, request.buffer()));
+                    })
+                    .count();
             LOG.info("Purged {} items from {} of {}", dropped, request.buffer(), name);
             return new Purge.Reply(name, request.buffer(), dropped);
         });

@@ -56,7 +56,7 @@ final class BackupCatalog {
                         ? rule
                         : new PlacementRule(rule.nodes(), renamed(rule.site()), rule.durability(), rule.spread()))
                 .toList();
-        return new Definition(old.connector(), rules, old.plan(), old.overrides());
+        return new Definition(old.connector(), rules, old.plan(), old.intent());
     }
 
     /** Each at the stage at which it was caught, from which the new cluster goes on. */

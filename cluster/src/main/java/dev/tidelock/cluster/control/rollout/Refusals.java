@@ -1,6 +1,8 @@
 package dev.tidelock.cluster.control.rollout;
 
 import dev.tidelock.cluster.ClusterException;
+import dev.tidelock.cluster.control.carry.Inheritance;
+import dev.tidelock.net.Levels;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -16,6 +18,17 @@ public final class Refusals {
 
     public static ClusterException cannotMove(String name, ClusterException cause) {
         return of(name + " cannot be moved now", List.of(String.valueOf(cause.getMessage())), "it runs where it did");
+    }
+
+    /** Until every server reads logged {@link Heirs}, one of release 0.5.0 may take a change over and judge it again. */
+    public static void requireUncontested(String name, Inheritance inheritance, int level) {
+        if (level < Levels.TYPED && !inheritance.contestedNames().isEmpty()) {
+            throw of(
+                    "a server of release 0.5.0 may take over the change to " + name
+                            + ", and would apply --keep or --drop to a whole row of fifos",
+                    List.copyOf(inheritance.contestedNames()),
+                    "run `upgrade --finish` first, or take or `purge` the items and leave out those flags");
+        }
     }
 
     static ClusterException unsafe(String name, List<String> losses) {

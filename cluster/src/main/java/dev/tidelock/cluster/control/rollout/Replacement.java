@@ -60,13 +60,7 @@ record Replacement(
             ClusterException refusal = Refusals.unsafe(row.name(), inheritance.losses());
             return row.in(new State.Resuming(inheritance.refused(old), Refusal.of(refusal)));
         }
-        if (row.level() < Levels.TYPED && !inheritance.contestedNames().isEmpty()) {
-            throw Refusals.of(
-                    "a server of release 0.5.0 may take over the change to " + row.name()
-                            + ", and would read --keep or --drop otherwise",
-                    List.copyOf(inheritance.contestedNames()),
-                    "run `upgrade --finish` first, or take or `purge` the items and leave out those flags");
-        }
+        Refusals.requireUncontested(row.name(), inheritance, row.level());
         Heirs heirs = inheritance.heirs();
         capacity.reserve(after, new Consignments(heirs, stocks, after), old);
         return row.endedBy(

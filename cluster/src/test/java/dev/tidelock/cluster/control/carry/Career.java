@@ -3,8 +3,8 @@ package dev.tidelock.cluster.control.carry;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.cluster.control.carry.Reenactment.Exit;
 import dev.tidelock.engine.Move;
 import dev.tidelock.engine.Stock;
@@ -101,18 +101,18 @@ final class Career {
     /** Returns how many letters went back. */
     int retry() {
         int before = letters().size();
-        List<Overrides.Letter> chosen = new ArrayList<>();
+        List<Intent.Letter> chosen = new ArrayList<>();
         for (int number = 0; number < before; number++) {
             Letter letter = letters.get(number);
             long place = number;
             requireNonNull(layout.lineage())
                     .wayBack(letter.exit.place(), letter.deployment, letter.exit.number(), layout.id())
                     .ifPresent(way ->
-                            chosen.add(new Overrides.Letter(layout.id(), office(), place, way.end(), way.past())));
+                            chosen.add(new Intent.Letter(layout.id(), office(), place, way.end(), way.past())));
         }
         if (!chosen.isEmpty()) {
-            var overrides = new Overrides(List.of(), List.of(), "call", chosen, Overrides.Progress.NONE);
-            var _ = change(new Definition(running.connector(), running.placement(), running.plan(), overrides));
+            var intent = new Intent.Release("call", chosen, Intent.Progress.NONE);
+            var _ = change(new Definition(running.connector(), running.placement(), running.plan(), intent));
         }
         return before - letters.size();
     }

@@ -1,7 +1,7 @@
 package dev.tidelock.cluster.control.carry;
 
 import dev.tidelock.cluster.catalog.Definition;
-import dev.tidelock.cluster.catalog.Overrides;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.model.Buffer;
 import dev.tidelock.model.PlacementRule;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ final class FlaggedChange {
 
     final Definition before;
     final Definition after;
+    final Intent.Flagged flags;
 
     /** By old buffer and cell, oldest first. */
     final Map<String, List<String>> held = new TreeMap<>();
@@ -56,7 +57,8 @@ final class FlaggedChange {
             int most = buffers.containsKey(name) ? Math.min(3, buffers.get(name).capacity()) : 1;
             held.put(name, IntStream.range(0, random.nextInt(most + 1)).mapToObj(item -> name + " " + item).toList());
         }
-        after = new Definition(next.connector(), next.placement(), next.plan(), flags(names(next)));
+        flags = flags(names(next));
+        after = new Definition(next.connector(), next.placement(), next.plan(), flags);
     }
 
     Bequest carryOut() {
@@ -65,7 +67,7 @@ final class FlaggedChange {
 
     @Override
     public String toString() {
-        return story + " with " + held + " and " + after.overrides() + ", for " + names(after);
+        return story + " with " + held + " and " + flags + ", for " + names(after);
     }
 
     /** The twin is a fifo beside the row, which a plan that cuts the row gives the row's own name. */
@@ -86,7 +88,7 @@ final class FlaggedChange {
         return random.nextBoolean() ? Bequest.define(text) : Bequest.define(text, new PlacementRule("*", null, null, true));
     }
 
-    private Overrides flags(List<String> heirs) {
+    private Intent.Flagged flags(List<String> heirs) {
         List<String> keep = new ArrayList<>();
         List<String> drop = new ArrayList<>();
         for (String name : held.keySet()) {
@@ -97,7 +99,7 @@ final class FlaggedChange {
                 default -> {}
             }
         }
-        return new Overrides(keep, drop, null);
+        return new Intent.Flagged(keep, drop);
     }
 
     /** Of the buffers and cells, as {@code inspect} lists them. */

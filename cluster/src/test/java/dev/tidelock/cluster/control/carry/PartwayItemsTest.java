@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.catalog.Lineage;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.EditKind;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.End;
@@ -436,12 +436,9 @@ class PartwayItemsTest {
     @Test
     void aRetriedLetterIsAnItemWhereNoPutCanReach() {
         Definition closed = Bequest.define("main(out) { fifo1(old, x) filter<\"value.ok\">(x, out) }");
-        var retry = new Overrides(
-                List.of(),
-                List.of(),
-                "call",
-                List.of(new Overrides.Letter(1, "x->dead-letter", 0, "old->x")),
-                Overrides.Progress.NONE);
+        var retry = new Intent.Release("call",
+                List.of(new Intent.Letter(1, "x->dead-letter", 0, "old->x")),
+                Intent.Progress.NONE);
         var after = new Definition(closed.connector(), closed.placement(), closed.plan(), retry);
 
         assertThat(new Bequest(closed, _ -> List.of(), after)
@@ -465,13 +462,13 @@ class PartwayItemsTest {
                 .filter(Layout.BufferPlace::isForDeadLetters)
                 .findAny()
                 .orElseThrow();
-        List<Overrides.Letter> letters = IntStream.range(0, 100)
-                .mapToObj(number -> new Overrides.Letter(1, office, number, ends.get(number % 2)))
+        List<Intent.Letter> letters = IntStream.range(0, 100)
+                .mapToObj(number -> new Intent.Letter(1, office, number, ends.get(number % 2)))
                 .toList();
         List<Found> stocks = Bequest.holders(jobs).stream()
                 .map(name -> new Found(0, new Stock(End.Kind.POP, name, name.equals(office) ? 100 : 0, 0, 0)))
                 .toList();
-        var retry = new Overrides(List.of(), List.of(), "call", letters, Overrides.Progress.NONE);
+        var retry = new Intent.Release("call", letters, Intent.Progress.NONE);
 
         var inheritance = new Inheritance(
                 stocks,

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import dev.tidelock.compiler.compare.Succession;
 import dev.tidelock.model.Buffer;
 import java.util.List;
@@ -38,7 +38,7 @@ class ShownHeirsTest {
                 } catch (AssertionError e) {
                     throw new AssertionError("seed " + seed + ": " + change, e);
                 }
-                Overrides flags = change.after.overrides();
+                Intent.Flagged flags = change.flags;
                 dropping += done.inheritance.lineage().dropped() > 0 ? 1 : 0;
                 naming += flags.keep().stream().anyMatch(flag -> flag.contains("=") && !change.held.getOrDefault(flag.split("=", -1)[0], List.of()).isEmpty()) ? 1 : 0;
             }
@@ -48,7 +48,7 @@ class ShownHeirsTest {
     }
 
     private static void check(FlaggedChange change, Bequest done) {
-        Overrides flags = change.after.overrides();
+        Intent.Flagged flags = change.flags;
         Set<String> tokens = tokens(change);
         Map<String, String> places = done.places();
         Table<String, String, Integer> sent = TreeBasedTable.create();

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.cluster.catalog.Definition;
+import dev.tidelock.cluster.catalog.Intent;
 import dev.tidelock.cluster.catalog.Layout;
-import dev.tidelock.cluster.catalog.Overrides;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class OverridesTest {
+class FlagsTest {
     private static final String SCALED =
             "main(in, out) { transformer<\"value * %d\">(in, x) fifo<%d>(x, y) transformer<\"value + %1$d\">(y, out) }";
     private static final String ROW = "main(in, out) { fifo<9>(in, m) fifo<9>(m, out) }";
@@ -22,7 +22,7 @@ class OverridesTest {
         String before = SCALED.formatted(1, 9);
         String after = SCALED.formatted(2, 9);
 
-        assertThat(change(before, after, Overrides.NONE).inheritance.losses())
+        assertThat(change(before, after, Intent.Flagged.NONE).inheritance.losses())
                 .singleElement()
                 .asString()
                 .endsWith("[--keep 'x->y' or --drop 'x->y']");
@@ -61,7 +61,7 @@ class OverridesTest {
         String after = "main(in, out) { sync(in, out) }";
         String cell = Bequest.holders(Bequest.define(before)).getFirst();
 
-        assertThat(change(before, after, Overrides.NONE).inheritance.losses())
+        assertThat(change(before, after, Intent.Flagged.NONE).inheritance.losses())
                 .singleElement()
                 .asString()
                 .contains("--drop '" + cell + "'");
@@ -94,7 +94,7 @@ class OverridesTest {
 
     @Test
     void theDifferenceSaysWhomTheItemsWillReach() {
-        assertThat(Difference.ofItems(labelled(ROW, AUDITED.replace("<9>(m", "<1>(m"), Overrides.NONE).inheritance))
+        assertThat(Difference.ofItems(labelled(ROW, AUDITED.replace("<9>(m", "<1>(m"), Intent.Flagged.NONE).inheritance))
                 .containsExactly("= buffer in->out holds 2 items, of which 1 moves to m->out, for out;"
                         + " and 1 moves to in->m, for out and new ports");
     }
@@ -110,7 +110,7 @@ class OverridesTest {
                 .asString()
                 .endsWith("[--keep 'x->m' --keep 'm->y' or --drop 'x->m' --drop 'm->y']");
         assertThat(labelled(before, after, keep("x->m", "m->y")).places()).hasSize(4);
-        assertThat(labelled(before, after, new Overrides(List.of("x->m"), List.of("m->y"), null)).places())
+        assertThat(labelled(before, after, new Intent.Flagged(List.of("x->m"), List.of("m->y"))).places())
                 .containsOnlyKeys("x->m 1", "x->m 2");
         assertThatThrownBy(() -> labelled(before, after, drop("x->y")))
                 .hasMessageContaining("has the buffers x->m and m->y; name each");
@@ -120,7 +120,7 @@ class OverridesTest {
     void flagsThatContradictEachOtherAreAnError() {
         assertThatThrownBy(() -> labelled(ROW, AUDITED, keep("in->out=in->m", "in->out=m->out")))
                 .hasMessageContaining("two heirs for in->out");
-        assertThatThrownBy(() -> labelled(ROW, ROW, new Overrides(List.of("in->out"), List.of("in->out"), null)))
+        assertThatThrownBy(() -> labelled(ROW, ROW, new Intent.Flagged(List.of("in->out"), List.of("in->out"))))
                 .hasMessageContaining("both name buffer in->out");
     }
 
@@ -128,33 +128,33 @@ class OverridesTest {
     void onlyFlagsForPartOfARowAreContested() {
         assertThat(labelled(AUDITED, ROW, drop("in->m")).inheritance.contestedNames()).containsExactly("in->m");
         assertThat(labelled(ROW, AUDITED, keep("in->out=in->m")).inheritance.contestedNames()).contains("in->out");
-        assertThat(labelled(ROW, AUDITED, Overrides.NONE).inheritance.contestedNames()).isEmpty();
+        assertThat(labelled(ROW, AUDITED, Intent.Flagged.NONE).inheritance.contestedNames()).isEmpty();
         assertThat(labelled(AUDITED, AUDITED, drop("in->m")).inheritance.contestedNames()).isEmpty();
         assertThat(labelled(AUDITED, ROW, keep("in->m", "m->out")).inheritance.contestedNames()).isEmpty();
     }
 
     /** Each buffer holds two items, which have its name. */
-    private static Bequest labelled(String before, String after, Overrides overrides) {
+    private static Bequest labelled(String before, String after, Intent intent) {
         Definition next = Bequest.define(after);
         return new Bequest(
                 Bequest.define(before),
                 name -> Layout.BufferPlace.isForDeadLetters(name) ? List.of() : List.of(name + " 1", name + " 2"),
-                new Definition(next.connector(), next.placement(), next.plan(), overrides));
+                new Definition(next.connector(), next.placement(), next.plan(), intent));
     }
 
-    private static Overrides keep(String... names) {
-        return new Overrides(List.of(names), List.of(), null);
+    private static Intent.Flagged keep(String... names) {
+        return new Intent.Flagged(List.of(names), List.of());
     }
 
-    private static Overrides drop(String name) {
-        return new Overrides(List.of(), List.of(name), null);
+    private static Intent.Flagged drop(String name) {
+        return new Intent.Flagged(List.of(), List.of(name));
     }
 
-    private static Bequest change(String before, String after, Overrides overrides) {
+    private static Bequest change(String before, String after, Intent intent) {
         Definition next = Bequest.define(after);
         return new Bequest(
                 Bequest.define(before),
                 name -> Layout.BufferPlace.isForDeadLetters(name) ? List.of() : ITEMS,
-                new Definition(next.connector(), next.placement(), next.plan(), overrides));
+                new Definition(next.connector(), next.placement(), next.plan(), intent));
     }
 }
