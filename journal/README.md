@@ -69,6 +69,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 
 ## Changes, moves and upgrades
 
+- [Where held items go is decided once](logged-heirs.md): a logged record in place of a verdict that each leader worked out again.
+- [A type and a class for each operation](typed-operations.md): in place of 17 stages.
 - [Which buffer gets the items in a change](redeploy-matching.md): by structure, since names shift.
 - [No item is partway through a change](edit-zone.md): one check on the whole graph, for dead letters too.
 - [A change keeps its ports open](change-keeps-ports-open.md): requests that come during a change count.

@@ -1,8 +1,9 @@
 """Changes that stay half installed for several seconds, on servers of two releases.
 
-Each queue gets a second fifo on another shard, with a subscriber between the two. Release 0.4.0 leaves the items in the first, and
-later ones move them to the second. One of the two new parts also inherits ballast, which it fetches a MiB at a time from far away.
-So the other is filled long before it, and a second plan would lose the items of `lost`, and double those of `doubled`.
+Each queue gets a second fifo on another shard, with a subscriber between the two. Release 0.4.0 leaves the items in
+the first, and later ones move them to the second. One of the two new parts also inherits ballast, which it fetches a
+MiB at a time from far away. So the other is filled long before it, and a second plan would lose the items of `lost`,
+and double those of `doubled`.
 """
 
 import time
@@ -44,7 +45,7 @@ class HalfChanged(Cluster):
             require(until(lambda: self.cli("status", "--check").code == 0, 120), "a server did not rejoin")
 
     def prepare(self, near: int, far: int, dropping: bool = False) -> None:
-        """Fills the queues at `near`. With `dropping`, a third loses its subscriber, and drops what has yet to pass that."""
+        """Fills the queues. With `dropping`, a third loses its subscriber, and drops what has yet to pass that."""
         queue, audited = self._compiled("queue", QUEUE), self._compiled("audited", AUDITED)
         self._fill("lost", queue, near, ITEMS)
         self._changes["lost"] = self._request_for("lost", audited, {"out": near, "*": far})
@@ -60,7 +61,7 @@ class HalfChanged(Cluster):
             self._changes["dropping"] = change | {"drop": ["in->m"]}
 
     def begin(self, via: int) -> None:
-        """Returns once the catalog has logged that every change is to be installed, and the quick parts have had time for that."""
+        """Returns once every change is logged as being installed, and the quick parts have had time for that."""
         for name in self._changes:
             background(partial(self.change, name, via))
         require(until(lambda: set(self.stages().values()) == {"REPLACING"}, 60, 0.02), self.stages())

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A change that is half installed when its cluster changes release keeps every item, once. `--old` is the earlier bin/tidelock.
+"""A change that is half installed when its cluster changes release keeps every item, once.
 
---way upgrade: the catalog's leader, the last server of 0.5.0, begins the changes, and is killed. One has a `--drop` by which that
-release would empty two buffers. --way rollback: the only server of this release begins them, is killed, and is taken back to 0.5.0.
---way folders: all servers run 0.4.0 or 0.5.0, are killed at once, and start on this release. `--control` keeps to the old one.
+`--old` is the earlier release's bin/tidelock. --way upgrade: the catalog's leader, the last server of 0.5.0, begins
+the changes, and is killed. One has a `--drop` by which that release would empty two buffers. --way rollback: the only
+server of this release begins them, is killed, and is taken back to 0.5.0. --way folders: all servers run 0.4.0 or
+0.5.0, are killed at once, and start on this release. `--control` keeps to the old one.
 """
 
 from harness import cluster as library

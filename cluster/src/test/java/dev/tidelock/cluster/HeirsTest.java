@@ -87,7 +87,8 @@ class HeirsTest {
                 crash = CompletableFuture.runAsync(() -> cluster.crash(leader), Thread::startVirtualThread);
                 TestCluster.await(
                         () -> view(cluster, other).get().requireDeployed("queue"),
-                        row -> row.isRunning() && row.layout().id() == spoilt.join().next().id());
+                        row -> row.isRunning()
+                                && row.layout().id() == spoilt.join().next().id());
             } finally {
                 replaced.complete(null);
             }
@@ -151,14 +152,19 @@ class HeirsTest {
     private static CompletableFuture<Changing.Filling> spoil(TestCluster cluster, String leader, Runnable hold) {
         var spoilt = new CompletableFuture<Changing.Filling>();
         CatalogView view = view(cluster, leader);
-        CatalogMachine catalog = requireNonNull(((Copy) requireNonNull(cluster.member(leader).copy(Shard.CATALOG))).catalog());
+        CatalogMachine catalog =
+                requireNonNull(((Copy) requireNonNull(cluster.member(leader).copy(Shard.CATALOG))).catalog());
         view.onChange(() -> {
             if (!spoilt.isDone() && view.get().requireDeployed("queue").state() instanceof Changing.Filling filling) {
-                Part part = requireNonNull(catalog.definition(filling.next().id())).plan().parts().getFirst();
+                Part part = requireNonNull(catalog.definition(filling.next().id()))
+                        .plan()
+                        .parts()
+                        .getFirst();
                 var nothing = new Delivery(part.deployment(), 0, 0, part, Portion.STOCK, List.of(), true);
                 cluster.members().stream()
                         .flatMap(member -> Stream.ofNullable(member.leadership(part.shard())))
-                        .forEach(shard -> shard.submit(0, engine -> engine.admin().install(nothing, _ -> spoilt.complete(filling))));
+                        .forEach(shard -> shard.submit(
+                                0, engine -> engine.admin().install(nothing, _ -> spoilt.complete(filling))));
                 hold.run();
             }
         });

@@ -11,7 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 
 /** A deployment in full. It is large, so only the catalog's own copies keep it. */
-public record Definition(Connector connector, List<PlacementRule> placement, Plan plan, @JsonProperty("overrides") Intent intent) {
+public record Definition(
+        Connector connector,
+        List<PlacementRule> placement,
+        Plan plan,
+        @JsonProperty("overrides") Intent intent) {
     public Definition {
         intent = Objects.requireNonNullElse(intent, Intent.Flagged.NONE);
     }

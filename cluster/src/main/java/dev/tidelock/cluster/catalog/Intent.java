@@ -50,7 +50,8 @@ public sealed interface Intent {
             Map<String, String> heirs = new LinkedHashMap<>();
             for (String entry : keep) {
                 List<String> names = names(entry);
-                if (names.size() > 1 && !names.getLast().equals(heirs.computeIfAbsent(names.getFirst(), _ -> names.getLast()))) {
+                if (names.size() > 1
+                        && !names.getLast().equals(heirs.computeIfAbsent(names.getFirst(), _ -> names.getLast()))) {
                     throw new ClusterException(
                             ClusterException.Kind.BAD_REQUEST, "--keep names two heirs for " + names.getFirst());
                 }
@@ -72,7 +73,9 @@ public sealed interface Intent {
 
         /** What is left of it once its change has taken so many out. */
         default Spent after(long dropped) {
-            return new Spent(callId(), new Progress(progress().count() + dropped, progress().found()));
+            return new Spent(
+                    callId(),
+                    new Progress(progress().count() + dropped, progress().found()));
         }
     }
 
@@ -101,7 +104,12 @@ public sealed interface Intent {
      * @param origin the end by which it left the buffer or cell to which it goes back, or null if it is dropped
      * @param past the edits that its item may have passed
      */
-    record Letter(long deployment, String buffer, long number, @Nullable String origin, Set<EditKind> past) {
+    record Letter(
+            long deployment,
+            String buffer,
+            long number,
+            @Nullable String origin,
+            Set<EditKind> past) {
         public Letter {
             past = Objects.requireNonNullElse(past, Set.of());
         }

@@ -35,7 +35,11 @@ class StoredDeploymentTest {
                     4,
                     List.of(
                             new Heirs.Share("a->b", 0, 3),
-                            new Heirs.Share("a->dead-letter", 0, 0, new Heirs.Letter(7, new Heirs.Entrance(End.Kind.PUSH, "a->c")))),
+                            new Heirs.Share(
+                                    "a->dead-letter",
+                                    0,
+                                    0,
+                                    new Heirs.Letter(7, new Heirs.Entrance(End.Kind.PUSH, "a->c")))),
                     "for c")));
 
     /** Each with what release 0.5.0 wrote for it, where layouts are given by their ids, and null, 0 and false are left out. */
@@ -49,14 +53,21 @@ class StoredDeploymentTest {
                 arguments(new Deploying.Abandoning(NEW, OLD, REFUSAL), "stage=ABANDONING layout=2 other=1"),
                 arguments(new Changing.Freezing(OLD, NEW), "stage=FREEZING layout=1 other=2"),
                 arguments(new Changing.Filling(OLD, NEW, HEIRS), "stage=REPLACING layout=2 other=1"),
-                arguments(new Changing.Stranded(new Changing.Filling(OLD, NEW, HEIRS), "why"), "stage=REPLACING layout=2 other=1"),
-                arguments(new Changing.Switching(OLD, NEW, Fetch.WITHOUT_ITEMS), "stage=RETIRING layout=2 other=1 forced=ITEMS"),
+                arguments(
+                        new Changing.Stranded(new Changing.Filling(OLD, NEW, HEIRS), "why"),
+                        "stage=REPLACING layout=2 other=1"),
+                arguments(
+                        new Changing.Switching(OLD, NEW, Fetch.WITHOUT_ITEMS),
+                        "stage=RETIRING layout=2 other=1 forced=ITEMS"),
                 arguments(new Moving.Sending(OLD, TRIP, REFUSAL), "stage=MOVING layout=1 move={\"from\":1,\"to\":2}"),
                 arguments(new Moving.Staying(OLD, TRIP, REFUSAL), "stage=STAYING layout=1 move={\"from\":1,\"to\":2}"),
-                arguments(new Moving.Settling(OLD, TRIP, Fetch.GIVEN_UP), "stage=SETTLING layout=1 move={\"from\":1,\"to\":2} forced=ITEMS_AND_OUTCOMES"),
+                arguments(
+                        new Moving.Settling(OLD, TRIP, Fetch.GIVEN_UP),
+                        "stage=SETTLING layout=1 move={\"from\":1,\"to\":2} forced=ITEMS_AND_OUTCOMES"),
                 arguments(new Undeploying.Stopping(OLD, true), "stage=STOPPING layout=1 toForget=true"),
                 arguments(new Undeploying.Clearing(OLD, 3), "stage=CLEARING layout=1 dropped=3"),
-                arguments(new Undeploying.Forgetting(OLD, 3, "call"), "stage=FORGETTING layout=1 dropped=3 toldTo=call"),
+                arguments(
+                        new Undeploying.Forgetting(OLD, 3, "call"), "stage=FORGETTING layout=1 dropped=3 toldTo=call"),
                 arguments(new Forcing.Halting(OLD, true), "stage=FORCING layout=1 forced=ITEMS"),
                 arguments(new Forcing.Discarding(OLD, 0), "stage=CONCLUDING layout=1"),
                 arguments(new Forcing.Discarding(OLD, 3), "stage=DISCARDING layout=1 dropped=3"));
@@ -71,7 +82,8 @@ class StoredDeploymentTest {
         JsonNode old = Json.MAPPER.readTree(Codec.write(row.atLevel(2)).newInput());
         assertThat(old.properties())
                 .map(Map.Entry::getKey)
-                .containsExactly("name", "stage", "layout", "other", "move", "dropped", "toldTo", "steps", "toForget", "forced");
+                .containsExactly(
+                        "name", "stage", "layout", "other", "move", "dropped", "toldTo", "steps", "toForget", "forced");
         assertThat(old.properties().stream()
                         .map(field -> field.getKey() + "=" + brief(field.getValue()))
                         .filter(field -> !field.matches(".*=(null|0|false)"))

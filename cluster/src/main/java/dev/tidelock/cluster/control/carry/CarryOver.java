@@ -59,7 +59,12 @@ final class CarryOver {
     /** See {@link Intent.Flagged#namedHeirs}. */
     private final Map<String, String> namedHeirs;
 
-    CarryOver(Succession succession, Function<Holder, List<Stock>> stocks, Lineage past, Flags flags, List<Intent.Letter> letters) {
+    CarryOver(
+            Succession succession,
+            Function<Holder, List<Stock>> stocks,
+            Lineage past,
+            Flags flags,
+            List<Intent.Letter> letters) {
         this.keptByOperator = flags.kept;
         this.namedHeirs = flags.namedHeirs;
         this.succession = succession;

@@ -99,7 +99,9 @@ public final class Difference {
             String verb = heir.equals(held.name()) ? "stay" + ending : "move" + ending + " to " + heir;
             fates.add((parted ? count + " " : "") + verb + ", " + purposes.get(heir));
         });
-        return holds(held.kind(), held.name(), held.items()) + (parted ? ", of which " : ", which ") + String.join("; and ", fates);
+        return holds(held.kind(), held.name(), held.items())
+                + (parted ? ", of which " : ", which ")
+                + String.join("; and ", fates);
     }
 
     public static String holds(Stock stock) {

@@ -45,7 +45,8 @@ final class Flags {
         Stream.concat(kept.stream(), dropped.stream()).forEach(this::requireKnown);
         for (String name : kept) {
             if (dropped.contains(name)) {
-                throw badRequest("--keep and --drop both name " + Difference.called(match(name).before().kind(), name));
+                throw badRequest("--keep and --drop both name "
+                        + Difference.called(match(name).before().kind(), name));
             }
         }
     }
@@ -74,7 +75,8 @@ final class Flags {
         namedHeirs.forEach((name, heir) -> {
             // That release ignores a NEW which the old holder has as its name too.
             Holder successor = match(name).heir();
-            boolean ignored = match(name).before().names().contains(heir) && successor != null && !successor.hasSlot(heir);
+            boolean ignored =
+                    match(name).before().names().contains(heir) && successor != null && !successor.hasSlot(heir);
             if (slots(name).size() > 1 || succession.isPartOfNewRow(heir) || ignored) {
                 contested.add(name);
             }

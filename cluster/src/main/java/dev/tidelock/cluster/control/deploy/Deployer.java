@@ -193,7 +193,8 @@ public final class Deployer {
         Layout running = writer.committed().requireDeployed(name).layout();
         Definition present = writer.definition(running.id());
         return present != null && present.intent() instanceof Intent.Upkeep upkeep
-                ? Optional.of(upkeep.after(Objects.requireNonNull(running.lineage()).dropped()))
+                ? Optional.of(
+                        upkeep.after(Objects.requireNonNull(running.lineage()).dropped()))
                 : Optional.empty();
     }
 

@@ -38,7 +38,8 @@ public record LetterReleases(CatalogWriter writer, Deployer deployer, Rollouts r
                 var progress = new Intent.Progress(done, chosen.found());
                 try {
                     rollouts.settle(name);
-                    done = deployer.keepUp(name, new Intent.Release(callId, letters, progress)).count();
+                    done = deployer.keepUp(name, new Intent.Release(callId, letters, progress))
+                            .count();
                 } catch (ClusterException e) {
                     // A refusal would deny what has been done, so these letters count among those that stayed.
                     if (done == 0 || e.kind() == ClusterException.Kind.UNAVAILABLE) {

@@ -23,7 +23,8 @@ public record Purges(CatalogWriter writer, Deployer deployer) {
             // A repeat, after a lost answer, must not drop what has come since.
             long dropped = deployer.progress(name, callId)
                     .orElseGet(() -> {
-                        requirePurgeable(writer.committed().requireDeployed(name).layout(), request);
+                        requirePurgeable(
+                                writer.committed().requireDeployed(name).layout(), request);
                         return deployer.keepUp(name, new Intent.Purge(callId, request.buffer()));
                     })
                     .count();

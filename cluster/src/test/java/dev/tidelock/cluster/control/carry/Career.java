@@ -107,8 +107,8 @@ final class Career {
             long place = number;
             requireNonNull(layout.lineage())
                     .wayBack(letter.exit.place(), letter.deployment, letter.exit.number(), layout.id())
-                    .ifPresent(way ->
-                            chosen.add(new Intent.Letter(layout.id(), office(), place, way.end(), way.past())));
+                    .ifPresent(
+                            way -> chosen.add(new Intent.Letter(layout.id(), office(), place, way.end(), way.past())));
         }
         if (!chosen.isEmpty()) {
             var intent = new Intent.Release("call", chosen, Intent.Progress.NONE);

@@ -45,7 +45,9 @@ final class FlaggedChange {
                     random.ints(random.nextInt(2, 5), 0, JOINTS.size()).boxed().toList());
             boolean twin = random.nextInt(4) == 0;
             String old = row(joints, twin);
-            random.ints(random.nextInt(3), 0, joints.size()).boxed().toList()
+            random.ints(random.nextInt(3), 0, joints.size())
+                    .boxed()
+                    .toList()
                     .forEach(joint -> joints.set(joint, random.nextInt(JOINTS.size())));
             String edited = row(joints, twin);
             before = placed(old);
@@ -55,7 +57,11 @@ final class FlaggedChange {
         Map<String, Buffer> buffers = before.buffers();
         for (String name : names(before)) {
             int most = buffers.containsKey(name) ? Math.min(3, buffers.get(name).capacity()) : 1;
-            held.put(name, IntStream.range(0, random.nextInt(most + 1)).mapToObj(item -> name + " " + item).toList());
+            held.put(
+                    name,
+                    IntStream.range(0, random.nextInt(most + 1))
+                            .mapToObj(item -> name + " " + item)
+                            .toList());
         }
         flags = flags(names(next));
         after = new Definition(next.connector(), next.placement(), next.plan(), flags);
@@ -79,13 +85,19 @@ final class FlaggedChange {
             String joint = JOINTS.get(joints.get(index))
                     .formatted(index == 0 ? "in" : "b" + index, index == last ? "out" : "a" + index, index);
             ports.append(joint.contains("tap") ? ", tap" + index : "");
-            channels.append(joint).append(index == last ? "" : " fifo<%d>(a%d, b%d) ".formatted(random.nextInt(2, 6), index, index + 1));
+            channels.append(joint)
+                    .append(
+                            index == last
+                                    ? ""
+                                    : " fifo<%d>(a%d, b%d) ".formatted(random.nextInt(2, 6), index, index + 1));
         }
         return "main(%s) { %s %s }".formatted(ports, channels, twin ? "fifo<3>(a0, b%d)".formatted(last) : "");
     }
 
     private Definition placed(String text) {
-        return random.nextBoolean() ? Bequest.define(text) : Bequest.define(text, new PlacementRule("*", null, null, true));
+        return random.nextBoolean()
+                ? Bequest.define(text)
+                : Bequest.define(text, new PlacementRule("*", null, null, true));
     }
 
     private Intent.Flagged flags(List<String> heirs) {

@@ -86,7 +86,9 @@ class FlagsTest {
     @Test
     void keptItemsGoToTheBufferThatIsNamedOrNowhere() {
         assertThat(labelled(ROW, AUDITED, keep("in->out=in->m")).contents).containsOnlyKeys("in->m");
-        assertThat(labelled(ROW, AUDITED.replace("<9>(in", "<1>(in"), keep("in->out=in->m")).inheritance.losses())
+        assertThat(labelled(ROW, AUDITED.replace("<9>(in", "<1>(in"), keep("in->out=in->m"))
+                        .inheritance
+                        .losses())
                 .singleElement()
                 .asString()
                 .contains("no room");
@@ -94,14 +96,16 @@ class FlagsTest {
 
     @Test
     void theDifferenceSaysWhomTheItemsWillReach() {
-        assertThat(Difference.ofItems(labelled(ROW, AUDITED.replace("<9>(m", "<1>(m"), Intent.Flagged.NONE).inheritance))
+        assertThat(Difference.ofItems(
+                        labelled(ROW, AUDITED.replace("<9>(m", "<1>(m"), Intent.Flagged.NONE).inheritance))
                 .containsExactly("= buffer in->out holds 2 items, of which 1 moves to m->out, for out;"
                         + " and 1 moves to in->m, for out and new ports");
     }
 
     @Test
     void aFlagSpeaksForNoOtherBufferOfItsRow() {
-        String row = "main(in, out%s transformer<\"value * %d\">(in, x) fifo<9>(x, m) fifo<9>(m, y) transformer<\"value + %<d\">(y, out) }";
+        String row =
+                "main(in, out%s transformer<\"value * %d\">(in, x) fifo<9>(x, m) fifo<9>(m, y) transformer<\"value + %<d\">(y, out) }";
         String before = row.formatted(", audit) { sync(m, audit)", 1);
         String after = row.formatted(") {", 2);
 
@@ -110,7 +114,8 @@ class FlagsTest {
                 .asString()
                 .endsWith("[--keep 'x->m' --keep 'm->y' or --drop 'x->m' --drop 'm->y']");
         assertThat(labelled(before, after, keep("x->m", "m->y")).places()).hasSize(4);
-        assertThat(labelled(before, after, new Intent.Flagged(List.of("x->m"), List.of("m->y"))).places())
+        assertThat(labelled(before, after, new Intent.Flagged(List.of("x->m"), List.of("m->y")))
+                        .places())
                 .containsOnlyKeys("x->m 1", "x->m 2");
         assertThatThrownBy(() -> labelled(before, after, drop("x->y")))
                 .hasMessageContaining("has the buffers x->m and m->y; name each");
@@ -126,11 +131,16 @@ class FlagsTest {
 
     @Test
     void onlyFlagsForPartOfARowAreContested() {
-        assertThat(labelled(AUDITED, ROW, drop("in->m")).inheritance.contestedNames()).containsExactly("in->m");
-        assertThat(labelled(ROW, AUDITED, keep("in->out=in->m")).inheritance.contestedNames()).contains("in->out");
-        assertThat(labelled(ROW, AUDITED, Intent.Flagged.NONE).inheritance.contestedNames()).isEmpty();
-        assertThat(labelled(AUDITED, AUDITED, drop("in->m")).inheritance.contestedNames()).isEmpty();
-        assertThat(labelled(AUDITED, ROW, keep("in->m", "m->out")).inheritance.contestedNames()).isEmpty();
+        assertThat(labelled(AUDITED, ROW, drop("in->m")).inheritance.contestedNames())
+                .containsExactly("in->m");
+        assertThat(labelled(ROW, AUDITED, keep("in->out=in->m")).inheritance.contestedNames())
+                .contains("in->out");
+        assertThat(labelled(ROW, AUDITED, Intent.Flagged.NONE).inheritance.contestedNames())
+                .isEmpty();
+        assertThat(labelled(AUDITED, AUDITED, drop("in->m")).inheritance.contestedNames())
+                .isEmpty();
+        assertThat(labelled(AUDITED, ROW, keep("in->m", "m->out")).inheritance.contestedNames())
+                .isEmpty();
     }
 
     /** Each buffer holds two items, which have its name. */

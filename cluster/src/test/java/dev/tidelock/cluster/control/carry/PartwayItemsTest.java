@@ -436,9 +436,8 @@ class PartwayItemsTest {
     @Test
     void aRetriedLetterIsAnItemWhereNoPutCanReach() {
         Definition closed = Bequest.define("main(out) { fifo1(old, x) filter<\"value.ok\">(x, out) }");
-        var retry = new Intent.Release("call",
-                List.of(new Intent.Letter(1, "x->dead-letter", 0, "old->x")),
-                Intent.Progress.NONE);
+        var retry = new Intent.Release(
+                "call", List.of(new Intent.Letter(1, "x->dead-letter", 0, "old->x")), Intent.Progress.NONE);
         var after = new Definition(closed.connector(), closed.placement(), closed.plan(), retry);
 
         assertThat(new Bequest(closed, _ -> List.of(), after)

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 /** Checks {@code -Dchanges} random changes: what the new parts are sent must be what the difference and the flags said. */
 class ShownHeirsTest {
     private static final int CHANGES = Integer.getInteger("changes", 2000);
-    private static final Pattern LINE = Pattern.compile("([=~]) (?:buffer|cell) (\\S+) holds (\\d+) items?, (?:of )?which (.*)");
+    private static final Pattern LINE =
+            Pattern.compile("([=~]) (?:buffer|cell) (\\S+) holds (\\d+) items?, (?:of )?which (.*)");
     private static final Pattern FATE = Pattern.compile("(?:(\\d+) )?(?:stays?|moves? to (\\S+)), .*");
 
     @Test
@@ -40,7 +41,13 @@ class ShownHeirsTest {
                 }
                 Intent.Flagged flags = change.flags;
                 dropping += done.inheritance.lineage().dropped() > 0 ? 1 : 0;
-                naming += flags.keep().stream().anyMatch(flag -> flag.contains("=") && !change.held.getOrDefault(flag.split("=", -1)[0], List.of()).isEmpty()) ? 1 : 0;
+                naming += flags.keep().stream()
+                                .anyMatch(flag -> flag.contains("=")
+                                        && !change.held
+                                                .getOrDefault(flag.split("=", -1)[0], List.of())
+                                                .isEmpty())
+                        ? 1
+                        : 0;
             }
         }
         assertThat(dropping).isGreaterThan(CHANGES / 20);
@@ -75,7 +82,9 @@ class ShownHeirsTest {
         Table<String, String, Integer> shown = TreeBasedTable.create();
         Map<String, Integer> shownDropped = new TreeMap<>();
         Difference.ofItems(done.inheritance).forEach(line -> read(line, shown, shownDropped));
-        tokens.stream().filter(name -> !shown.containsRow(name)).forEach(name -> sent.row(name).clear());
+        tokens.stream()
+                .filter(name -> !shown.containsRow(name))
+                .forEach(name -> sent.row(name).clear());
         assertThat(shown).isEqualTo(sent);
         assertThat(shownDropped).isEqualTo(missing);
         Map<String, Buffer> buffers = change.after.buffers();
@@ -83,7 +92,11 @@ class ShownHeirsTest {
             if (buffers.containsKey(place) && !Layout.BufferPlace.isForDeadLetters(place)) {
                 assertThat(items).hasSizeLessThanOrEqualTo(buffers.get(place).capacity());
             }
-            change.held.values().forEach(own -> assertThat(items.stream().filter(own::contains).toList()).isSorted());
+            change.held
+                    .values()
+                    .forEach(own -> assertThat(
+                                    items.stream().filter(own::contains).toList())
+                            .isSorted());
         });
     }
 
