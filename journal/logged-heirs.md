@@ -52,5 +52,7 @@ The same 30,000 were given to the classes of a built 0.5.0, to see whether rule 
 | Accepts only from level 3 | 1,405 | 973 |
 | Refuses | 14,182 | 13,936 |
 
+The other 246 have flags that 0.5.0 reads otherwise, so at level 2 they too are refused before they are logged.
+
 The first scripts staggered 30 deploys, and caught about two in the window. Now one new part inherits 24 MB of ballast over a slow link, which holds a change half installed for seconds, and the script reads the catalog's log to confirm it.
 On 0.5.0, the folders of 0.4.0 then lost one queue's items at the first try. Its backup lost one queue's and doubled the other's.
