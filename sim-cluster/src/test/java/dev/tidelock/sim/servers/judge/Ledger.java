@@ -65,6 +65,13 @@ public final class Ledger {
         return port.equals(OUT) || port.equals(WIRE_OUT) ? Operation.TAKE : Operation.PUT;
     }
 
+    /** Of the operations so far. */
+    public Ledger copy() {
+        var copy = new Ledger(name);
+        copy.entries.addAll(entries);
+        return copy;
+    }
+
     public void add(Entry entry) {
         entries.add(entry);
     }

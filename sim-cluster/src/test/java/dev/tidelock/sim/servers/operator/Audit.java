@@ -3,6 +3,7 @@ package dev.tidelock.sim.servers.operator;
 import static dev.tidelock.sim.cluster.Clock.MILLISECOND;
 import static dev.tidelock.sim.servers.world.World.require;
 
+import dev.tidelock.cluster.api.Dead;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.world.World;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Uses one connector of a cluster that has healed, where everything must work. */
 final class Audit {
@@ -21,6 +23,7 @@ final class Audit {
     private final Stage stage;
     private final World world;
     private final Tenant tenant;
+    private final List<Client> own = new ArrayList<>();
 
     Audit(Stage stage, Tenant tenant) {
         this.stage = stage;
@@ -97,9 +100,37 @@ final class Audit {
         throw new AssertionError("bad items never become dead letters: " + tenant.name);
     }
 
+    /** Empties it, and asks to forget it while a last step may come. The model judges what runs after a refusal. */
+    void raceToForget() {
+        List<String> ids = tenant.listLetters().require("dead list").letters().stream()
+                .map(Dead.Letter::id)
+                .toList();
+        if (!ids.isEmpty()) {
+            stage.desk
+                    .ask("dead drop", admin -> admin.dropDead(new Dead.Choice(tenant.name, ids)))
+                    .require("dead drop");
+        }
+        Stream.concat(tenant.clients.stream(), own.stream()).forEach(Client::sayDone);
+        List<Client> last =
+                List.of(new Client(stage, tenant, Ledger.WIRE_IN), new Client(stage, tenant, Ledger.WIRE_OUT));
+        long delayNanos = world.span(60);
+        for (Client client : last) {
+            world.outside.start("last", () -> {
+                world.sleep(delayNanos);
+                var _ = client.operate(Duration.ofMillis(100));
+            });
+        }
+        world.sleep(world.span(10));
+        world.note(tenant.undeploy(false, true).isRefused() ? "last step wins" : "forgetting wins", tenant.name);
+        last.forEach(Client::abandon);
+        var _ = shape();
+        world.sleep(300 * MILLISECOND);
+    }
+
     private CompletableFuture<Long> begin(String port) {
         var item = new CompletableFuture<Long>();
         var client = new Client(stage, tenant, port);
+        own.add(client);
         world.outside.start(port, () -> item.complete(complete(client)));
         return item;
     }

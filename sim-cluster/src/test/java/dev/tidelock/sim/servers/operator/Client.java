@@ -39,7 +39,7 @@ final class Client {
     private final String port;
     private final String name;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    private final boolean stays;
+    private boolean stays;
     private long seq = 1;
     private boolean stopping;
     private boolean abandoned;
@@ -117,6 +117,7 @@ final class Client {
                 new Span(sentNanos, world.clock.nanos()),
                 completed == null ? null : Long.toHexString(completed.getSteps(0)));
         tenant.ledger.add(entry);
+        tenant.keepsMarks |= completed != null;
         world.note(completed == null ? "operation is refused" : "operation completes", entry);
         return completed == null ? Optional.empty() : Optional.of(moved);
     }
@@ -131,14 +132,15 @@ final class Client {
                 .setOpen(Open.newBuilder()
                         .setPort(tenant.name + "/" + port)
                         .setClient(name)
-                        .setProtocol(1)
-                        .setStay(stays))
+                        .setProtocol(1))
                 .setDone(seq - 1);
     }
 
     private @Nullable Response settle(Request request, Duration timeout) {
         for (boolean inDoubt = false; !abandoned && (inDoubt || !stopping); world.rest(300)) {
-            CompletableFuture<Response> answer = send(request, timeout);
+            Request.Builder attempt = request.toBuilder();
+            attempt.getOpenBuilder().setStay(stays);
+            CompletableFuture<Response> answer = send(attempt.build(), timeout);
             if (!Waiting.done(answer, timeout.plus(SILENCE))) {
                 inDoubt = true;
             } else if (answer.state() == Future.State.SUCCESS) {
@@ -153,7 +155,11 @@ final class Client {
                 Failure failure = thrown instanceof ClusterException
                         ? Failure.UNAVAILABLE
                         : ApiException.from(thrown).failure();
-                if (failure != Failure.UNAVAILABLE && failure != Failure.NOT_FOUND && failure != Failure.TOO_MANY) {
+                if (stays && world.mix.beginsAtEarlierLevel && thrown.toString().contains("upgrade --finish")) {
+                    stays = false;
+                } else if (failure != Failure.UNAVAILABLE
+                        && failure != Failure.NOT_FOUND
+                        && failure != Failure.TOO_MANY) {
                     complaint = failure + " " + thrown;
                     return null;
                 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run. A cluster is founded, and goes through a storm of commands, clients and faults, which may end in a disaster. It heals, is
@@ -43,8 +44,19 @@ public final class Story {
         world.trace(world.mix.toString());
         var stage = new Stage(world);
         var _ = new Healing(stage).run();
-        storm(stage);
+        Disaster disaster =
+                world.mix.faulty && world.chance(0.3) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
+        storm(stage, disaster);
         var _ = new Healing(stage).run();
+        if (disaster != null && world.chance(0.3)) {
+            world.note("disaster strikes again", disaster);
+            for (Tenant tenant : stage.tenants) {
+                tenant.damaged = true;
+                tenant.clients.forEach(Client::abandon);
+            }
+            storm(stage, disaster);
+            var _ = new Healing(stage).run();
+        }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
         List<Ledger> ledgers = new ArrayList<>(
                 stage.tenants.stream().map(tenant -> tenant.ledger).toList());
@@ -76,10 +88,8 @@ public final class Story {
                 .isEmpty();
     }
 
-    private void storm(Stage stage) {
+    private void storm(Stage stage, @Nullable Disaster disaster) {
         world.stormy = true;
-        Disaster disaster =
-                world.mix.faulty && world.chance(0.3) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
         stage.mayLoseDisk = disaster == null;
         for (Tenant tenant : stage.tenants) {
             stage.inBackground(() -> tenant.deploy(world.pick(tenant.shapes), false));
@@ -140,8 +150,10 @@ public final class Story {
         List<Long> letters = audit.letters();
         if (sound) {
             Set<Long> dropped = tenant.ledger.balance(letters);
-            verdicts.add(() -> tenant.ledger.verify(Shape.JUDGED, dropped));
+            Ledger closed = tenant.ledger.copy();
+            verdicts.add(() -> closed.verify(Shape.JUDGED, dropped));
             audit.deployFreely();
+            audit.raceToForget();
         } else {
             // The definition may be lost, and then nothing shows where its items would go.
             var answer = tenant.deploy(Shape.FREE, true);

@@ -40,6 +40,9 @@ final class Tenant {
     /** Whether an operator has been told that it may have lost something. */
     boolean damaged;
 
+    /** Whether an operation has completed since it was last forgotten. */
+    boolean keepsMarks;
+
     private final Stage stage;
     private final World world;
     private boolean forgetting;
@@ -127,6 +130,7 @@ final class Tenant {
 
     Answer<Undeploy.Reply> undeploy(boolean force, boolean forget) {
         var request = new Undeploy(name, force, forget);
+        boolean used = keepsMarks;
         if (force) {
             stage.noteUpheaval();
             releases++;
@@ -134,6 +138,7 @@ final class Tenant {
         }
         Answer<Undeploy.Reply> answer = stage.desk.ask(request.toString(), admin -> admin.undeploy(request));
         changes.add(answer.span());
+        keepsMarks &= !forget || answer.isRefused();
         if (force) {
             releasesUnderWay -= answer.isUnknown() ? 0 : 1;
             noteDrop(answer, Set.of(Ledger.IN, Ledger.BAD), Undeploy.Reply::dropped);
@@ -146,7 +151,7 @@ final class Tenant {
                 return truthful ? List.of(state) : List.of();
             } else if (forget) {
                 // A name that keeps nothing need not be noted as forgotten.
-                return state.runs() && !answer.isUnknown() ? List.of(erased) : List.of(stopped, erased);
+                return used && !answer.isUnknown() ? List.of(erased) : List.of(stopped, erased);
             }
             return List.of(stopped);
         });
