@@ -31,6 +31,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [One instant for a step across a cut](one-instant.md): all that a step relies on holds at once.
 - [A buffer that negotiated steps fill](buffer-beside-a-cut.md): a split buffer's rate across sites.
 - [The engine's packages](engine-layout.md): layers in place of a cycle.
+- [The cluster's packages](cluster-layout.md): layers by job, and a copy in six classes.
 
 ## Waiting and order
 
@@ -81,6 +82,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [Moving a running part](live-moves.md): no redeploy to change servers.
 - [Balancing by measured load](balancing.md): what moves, and when.
 - [Upgrading one server at a time](rolling-upgrades.md): two releases in one cluster.
+- [Logged facts get types](typed-facts.md): one old spelling at the edge, and no writer of level 1.
 - [Data of earlier releases is converted once](converting-old-data.md): no old rules in live code.
 
 ## Memory, disks and isolation
