@@ -66,6 +66,7 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 - [The losses that remain](losses-that-remain.md): which cannot be told from a healthy run, and which were not built.
 - [A cluster that may have lost something stops and asks](stop-and-ask.md): no winner is picked without an operator.
 - [Evidence of a rollback names its recovery](evidence-names-its-recovery.md): which loss a command has accepted.
+- [A copy that was set aside is reported](set-aside-copies.md): no silent loss after `recover`, and no false warning.
 - [Backups and restores](backups.md): one instant across all shards.
 
 ## Changes, moves and upgrades
@@ -122,7 +123,8 @@ was written, with the names of that time. [Architecture](../docs/architecture.md
 
 - [Traffic between servers](peer-transport.md): large messages beside heartbeats.
 - [BBR stalls a busy link every ten seconds](congestion-control.md): the stall, and how it is avoided.
-- [Credentials](credentials.md): checks that need no catalog.
+- [A loop that never waits](a-loop-that-never-waits.md): the log, files and health checks.
+- [Credentials](credentials.md): checks that need no catalog, revocations, and what a token sees.
 - [Renewing certificates without a restart](renewing-certificates.md): on all three ports.
 - [The console](console.md): live pictures with no build step.
 

@@ -65,7 +65,7 @@ show each other their certificates, and accept only those of their own cluster's
 A token is a JSON Web Token signed with `ca.key` (ES256). Each server checks it alone, so tokens work while the catalog
 is down. It expires after `--lifetime`, a year by default, by the server's clock.
 
-To revoke one sooner, add its id to `revoked.txt` in **every** server's credentials folder, one id a line. The id is in
+Before [the catalog kept revocations](#revocations-in-the-catalog), the only way to revoke one sooner was this, which still works. Add its id to `revoked.txt` in **every** server's credentials folder, one id a line. The id is in
 the output of `credentials token --json`, and is the token's `jti` claim. Servers follow the file within a second, with no restart.
 
 Blank lines and lines that start with `#` are allowed. Any other line without an id is an error, and so is a file that cannot be read. A server
@@ -99,3 +99,25 @@ a JVM that crashes leaves its report in `/var/log/tidelock`. The server can writ
 | `Network closed for unknown reason` | The command line spoke without TLS. Set `TIDELOCK_CA`. |
 | A TLS error that names the host | The certificate lacks that name. Run `credentials init` with it, and copy the folder again. |
 | The log says that it cannot read a file of the credentials | `/etc/tidelock/credentials` does not belong to the user `tidelock`. |
+
+## Revocations in the catalog
+
+Files on every server [came apart unnoticed](bugs/revoked-token-works-at-one-server.md). `credentials revoke` now adds the id to a set in the catalog that only grows, so a repeat or a late copy needs no version, and merging two histories or a backup is a union.
+Each server still checks a token alone, against its view, so tokens work while the catalog is down.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When the command returns | When each server in reach has the id, has run the token's `GrantWatch`es, and has had its engines check their saved requests | When the catalog has committed it. The periodic checks would leave up to 0.4 s, in which a waiting take still gets an item. |
+| A server that was away | A leader refuses what it forwards with a revoked token, and it learns with its first heartbeat | Accepting no token until the catalog has answered. Steps would need the catalog after every restart. |
+| Ids in `revoked.txt` | They count at that server, and `status` compares a digest of all that each refuses | Copying them into the catalog. Deleting a line would then no longer undo it. |
+| Folders that wait for `adopt` | The stored view's revocations count, though the view is held back | |
+
+A revocation does not know when its token expires, so none is ever dropped. Each takes about 80 bytes.
+
+## What a token sees
+
+Checking the caller was not enough, since [answers spoke of more](bugs/tenant-sees-other-tenants.md). `Visibility` copies into a new reply only what the grants cover, so a new field does not compile until somebody has decided on it.
+Free text is withheld whole. Striking other tenants' names from it was rejected, since a connector may be called `shard` or `a`.
+
+0.5.0 let any token read all of `/metrics`. A scraper would now have needed `--admin '*'`, which can also read items and remove servers, so there is a grant for metrics alone.
+A server's own totals stay open to any token, so that a scraper which is not given the new grant keeps its alerts on servers.

@@ -36,7 +36,7 @@ Making the site wait was weighed again. No server at the site can tell these two
 2. The same, but `recover` has given them up meanwhile (`--alone`).
 
 In the first, the step is enabled entirely within reachable parts, so it must complete in bounded time. It does, and all 606 puts of one run came. So the put completes in the second too, and a wait would break the promise of progress.
-A site that was only cut off, and never restarted, gives the same pair. `recover` therefore demands that those servers never start again with their data, and the case stays open.
+A site that was only cut off, and never restarted, gives the same pair. `recover` therefore demands that those servers never start again with their data. If they do, [the loss is reported](set-aside-copies.md).
 
 ## An earlier catalog gives out a forgotten shard's id
 

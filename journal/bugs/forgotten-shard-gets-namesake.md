@@ -14,6 +14,7 @@ If two shards have one id all the same, `recover` takes the view's shard, if tha
 Skipping ids only after `recover`: an unnoticed rollback still lost a queue if both shards were used (`--blocks --used`).
 
 **What is left.** Two histories that add m and n shards share an id with a chance of about m + n in 10,000. A catalog that goes back to before its first shards counts from 1 again, as every new cluster does.
-If both shards were used, `recover` keeps the newer one, and the older one's files are set aside.
+If both shards were used, `recover` keeps the newer one, and the older one's files are set aside. That is [reported](../set-aside-copies.md), with its connectors.
+No rule can part the ids, since the two histories begin in one state and hear nothing of each other. Only chance can, and a step's id has 17 bits for its shard.
 
-**Tests.** `faults/no_silent_loss/forgotten_shard_gets_namesake.py`, `RestoreTest`, `NamesakesTest` and `RepairPlanTest`.
+**Tests.** `faults/no_silent_loss/forgotten_shard_gets_namesake.py`, `RestoreTest`, `NamesakesTest`, `SetAsideCopiesTest` and `RepairPlanTest`.

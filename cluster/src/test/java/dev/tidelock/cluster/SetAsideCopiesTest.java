@@ -4,6 +4,7 @@ import static dev.tidelock.cluster.Backups.QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tidelock.cluster.api.Membership;
 import dev.tidelock.cluster.api.Move;
 import dev.tidelock.cluster.api.SetAside;
@@ -16,8 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Servers b1 and c1 acknowledge a put that a1 lacks, and `recover` gives them up. */
-class SetAsideTest {
+class SetAsideCopiesTest {
     private static final Duration SEVERAL_REVIEWS = Duration.ofSeconds(3);
 
     @TempDir
@@ -88,6 +88,45 @@ class SetAsideTest {
         }
     }
 
+    /** The seeds' disks go back to before the first shards, so the ids count from 1 again. */
+    @Test
+    void theOlderOfTwoShardsWithOneIdIsReported() throws IOException {
+        String[] seeds = {"a1", "b1", "c1"};
+        String[] later = {"a2", "b2", "c2"};
+        try (var cluster = new TestCluster(directory, Duration.ofHours(1), seeds)) {
+            cluster.reconfigure(6, seeds);
+            cluster.start(seeds);
+            cluster.awaitStatus(status -> status.servers().size() == 3);
+            Backups.stop(cluster, seeds);
+            Backups.save(cluster, "unborn", "", seeds);
+            cluster.start(ObjectArrays.concat(seeds, later, String.class));
+            Status.ShardStatus first = cluster.awaitWhole().shards().stream()
+                    .filter(shard ->
+                            shard.id() <= seeds.length && !List.of(seeds).containsAll(shard.copies()))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.deploy("queue", QUEUE);
+            cluster.admin().move(new Move("queue", first.copies().getFirst(), false));
+            Backups.put(cluster, "queue", 1);
+            cluster.awaitWhole();
+            Backups.stop(cluster, ObjectArrays.concat(seeds, later, String.class));
+
+            Backups.rollBack(cluster, "unborn", "", seeds);
+            cluster.reconfigure(3, seeds);
+            cluster.start(seeds);
+            Status.ShardStatus second = cluster.awaitWhole().shards().get(first.id() - 1);
+            cluster.deploy("other", QUEUE);
+            cluster.admin().move(new Move("other", second.copies().getFirst(), false));
+            assertThat(cluster.shardOf("other", "in").id()).isEqualTo(first.id());
+            cluster.start(later);
+            Backups.recover(cluster, 0, "a1");
+
+            cluster.awaitStatus(status -> status.setAside().stream()
+                    .anyMatch(copy ->
+                            copy.shard() == first.id() && copy.connectors().contains("queue")));
+        }
+    }
+
     private TestCluster withQueueAtA1() {
         TestCluster cluster = TestCluster.start(directory, "a1", "b1", "c1");
         cluster.deploy("queue", QUEUE);
@@ -97,6 +136,7 @@ class SetAsideTest {
         return cluster;
     }
 
+    /** Servers b1 and c1 acknowledge a put that a1 lacks, and `recover` gives them up. */
     private TestCluster givenUp() {
         TestCluster cluster = withQueueAtA1();
         cluster.crash("a1");
