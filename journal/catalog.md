@@ -123,7 +123,7 @@ rejoins. With only one seed:
 | No `--expect`, or no `--seeds` at all | It founds a cluster of one. | They wait, and their logs say why. To grow, restart it with its own peer address and two new servers' in `--seeds`. It serves again once they are up. |
 | `--expect N` | It waits until one server brings the catalog, or all N are there with empty folders. | They join. |
 
-The data folder holds `catalog.json.gz` (this server's view of the catalog), `groups/` (its copies), `seal-*` (which shows whether the folder is a copy) and `lock`. A server refuses a
+The data folder holds `catalog.json.gz` (this server's view of the catalog, with [deltas](many-connectors.md) beside a large one), `groups/` (its copies), `seal-*` (which shows whether the folder is a copy) and `lock`. A server refuses a
 folder that is in use, belongs to another id, or has a format that it does not know.
 
 ### Shards and copies
