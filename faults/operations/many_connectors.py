@@ -61,7 +61,7 @@ def case() -> Verdict:
             list(pool.map(deploy, names[stage::STAGES]))
             costs.append(round(1000 * STAGES * (c.processor_seconds() - used) / args.size, 1))
             say(f"{costs[-1]} ms of processor for each deploy")
-        fill_up(c, full := "z-full")
+        fill_up(c, full := "z_full")
         time.sleep(3)
         wrong = misreported(c, sorted([*names, busy, full]), busy, full)
         longest = near.read().longest_ms

@@ -9,6 +9,7 @@ interface Status {
   shards: ShardStatus[];
   connectors: ConnectorStatus[];
   unconfirmed: boolean;
+  problems: string[];
   rest?: { connectors: number; after: string; problems: string[] };
 }
 

@@ -104,6 +104,23 @@ describe("what the console says", { timeout: 600_000 }, () => {
     });
   });
 
+  it("counts, finds and warns of connectors beyond the first page", async () => {
+    await deployQueue("zebra");
+    await visit(browser, cluster.url, async (page) => {
+      await page.route("**/v1/status", async (route) => {
+        const json = await (await route.fetch()).json();
+        const rest = { connectors: 70_000, after: "z", problems: ["zulu sleeps"] };
+        const isFirstPage = !route.request().postDataJSON().after;
+        await route.fulfill({ json: isFirstPage ? { ...json, connectors: [], rest } : json });
+      });
+      await page.locator(".tiles > *", { hasText: /^70.?000\s*connectors$/ }).waitFor();
+      await page.getByText("zulu sleeps").waitFor();
+      await page.locator("#search").fill("ebr");
+      await page.getByRole("navigation").getByRole("link", { name: "zebra" }).waitFor();
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+    });
+  });
+
   it("lists as many dead letters as the row that was chosen counts", async () => {
     const treo = `import reo.fifo; import reo.transformer; failing(a, b, x, y) {
       fifo<4>(a, p) transformer<"value.teu">(p, q) fifo<4>(q, x)
