@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import grpc
+import tidelock
 from driver import Driver, as_json
 from suite import Case, field, for_each_client, shared_cluster
 from tidelock import _ports_pb2 as wire
@@ -28,8 +29,7 @@ class SlowToSave:
                 yield wire.Response(saved_through=1 if request.puts else 0)
 
 
-def _deploy(driver: Driver, name: str, body: str) -> str:
-    connector = f"{name}_{driver.language}"
+def _deploy(connector: str, body: str) -> str:
     (shared_cluster().folder / f"{connector}.treo").write_text(
         f"import reo.lossy; import reo.prioritymerger; {connector}{body}"
     )
@@ -40,7 +40,7 @@ def _deploy(driver: Driver, name: str, body: str) -> str:
 class Receipts(Case):
     @for_each_client
     def test_a_take_that_has_its_receipt_gets_the_next_item(self, driver: Driver) -> None:
-        tap = _deploy(driver, "receipt", "(in, out) { lossy(in, out) }")
+        tap = _deploy(f"receipt_{driver.language}", "(in, out) { lossy(in, out) }")
         reader, writer = driver.reader(f"{tap}/out"), driver.writer(f"{tap}/in")
         for round_ in range(20):
             reader.call("takes", count=2)
@@ -48,6 +48,19 @@ class Receipts(Case):
             writer.put(round_)
             writer.put(-round_)
             self.assertEqual(field("value", driver.call("outcomes")), [as_json(round_), as_json(-round_)])
+
+    def test_a_blocking_reader_can_start_takes_to_await_their_receipt(self) -> None:
+        tap = _deploy("ahead", "(in, out) { lossy(in, out) }")
+        given = self.cluster.environment
+        with tidelock.connect(
+            given["TIDELOCK_CLUSTER"], authority=given["TIDELOCK_CA"], token=given["TIDELOCK_TOKEN"]
+        ) as connection:
+            reader, writer = connection.reader(f"{tap}/out", "audit"), connection.writer(f"{tap}/in")
+            reader.take_ahead(2)
+            self.assertTrue(reader.receipt())
+            writer.put(1)
+            writer.put(2)
+            self.assertEqual([next(reader).item.parse() for _ in range(2)], [1, 2])
 
     @for_each_client
     def test_a_port_that_saves_nothing_says_so(self, driver: Driver) -> None:
@@ -81,7 +94,7 @@ class Receipts(Case):
 
     @for_each_client
     def test_closing_withdraws_a_named_writers_saved_put(self, driver: Driver) -> None:
-        gate = _deploy(driver, "closed", "(high, low, out) { prioritymerger(high, low, out) }")
+        gate = _deploy(f"closed_{driver.language}", "(high, low, out) { prioritymerger(high, low, out) }")
         writer = driver.writer(f"{gate}/high", client="crane")
         writer.call("submit", values=[as_json("called off")])
         writer.call("receipt")

@@ -30,7 +30,7 @@ record LeaderRequest(
         PortClient client, @Nullable Bearer bearer, Batch batch, long ticket, boolean withdraws, boolean again) {
     private static final int HEADER_BYTES = Long.BYTES + 1;
 
-    // Fields that only servers add to a request. Release 0.4.0 skips them.
+    // Fields that only servers add to a request.
     private static final int AGAIN_FIELD = 1000;
     private static final int BEARER_FIELD = 1001;
 

@@ -125,6 +125,7 @@ public final class ReaderRelief {
             answeredAtNanos = nowNanos;
             announced = false;
             fed.add(response, completions.highestSeq(), nowNanos);
+            passReceipt(response.rest().getSavedThrough());
             reportAwaitedDone();
         } else {
             send(response);
@@ -211,6 +212,14 @@ public final class ReaderRelief {
         fed.release();
         send(PortResponse.of(
                 Response.newBuilder().setFeed(Feed.getDefaultInstance()).build()));
+    }
+
+    /** The response that it came with may never be sent. */
+    private void passReceipt(long savedThrough) {
+        if (savedThrough > 0) {
+            send(PortResponse.of(
+                    Response.newBuilder().setSavedThrough(savedThrough).build()));
+        }
     }
 
     private void reportAwaitedDone() {

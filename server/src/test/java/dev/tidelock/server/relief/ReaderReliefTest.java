@@ -129,6 +129,17 @@ class ReaderReliefTest implements ReaderRelief.Surroundings {
     }
 
     @Test
+    void aReceiptIsNotWithheldWithItsItems() {
+        flow(1_000, HEAVY, 30);
+        sent.clear();
+
+        relief.answer(item(answered + 1, HEAVY).withRest(Response.newBuilder().setSavedThrough(asked)));
+
+        assertThat(sent)
+                .containsExactly(Response.newBuilder().setSavedThrough(asked).build());
+    }
+
+    @Test
     void aRepeatOfAConfirmedTakeIsAnswered() {
         flow(1_000, HEAVY, 30);
         relief.hear(takes(answered - 20, 1));
