@@ -116,7 +116,7 @@ class JudgeTest {
                 .isNotNull();
     }
 
-    /** Expected to fail, as the README's known issues say. The first is even overload, and the second a leader that fills its links. */
+    /** Expected to fail, as the known issues say. The first is even overload, and the second a leader that fills its links. */
     @ParameterizedTest
     @CsvSource({"400, 868, 87", "0, 200, 1"})
     void noHealthyServerIsCalledSlow(long lateMillis, long delayMillis, long othersDelayMillis) {

@@ -47,7 +47,7 @@ class FormerNamesTest {
         assertThat(keys(2).filter(names::mayContain).count()).isEqualTo(claimed);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void withoutMemoryForMorePagesItClaimsNoOtherKey() {
         var names = new FormerNames();

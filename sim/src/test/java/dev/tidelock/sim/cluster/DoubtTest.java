@@ -113,7 +113,7 @@ class DoubtTest {
         assertThat(readers.getLast().taken).containsExactly(item(1));
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aShardThatKeepsHavingStepsDecidesNoOthers() {
         assertThatThrownBy(

@@ -244,7 +244,7 @@ class OrderTest {
         assertThat(firstServedAfter(vacantMillis)).containsExactly(item(1));
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void evenIfTheElectionLeavesNoRoundTrip() {
         List<Value> taken = firstServedAfter(1750);

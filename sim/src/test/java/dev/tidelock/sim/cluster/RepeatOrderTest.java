@@ -203,7 +203,7 @@ class RepeatOrderTest {
         assertFirst(2);
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void norIsItPassedWhileItsShardHasNoLeader() {
         cluster = new Lockstep(MERGER, "old=1 young=0 out=0");
@@ -216,7 +216,7 @@ class RepeatOrderTest {
         assertThatThrownBy(() -> assertThat(reader.taken).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void norIfItStatesNoAgeAndCameTooLateToBeLogged() {
         cluster.open("old").put(item(1));

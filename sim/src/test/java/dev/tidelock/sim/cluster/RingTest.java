@@ -108,7 +108,7 @@ class RingTest {
         assertThat(patient.completions()).isOne();
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aStepAlongTwoWiresWaitsForNoOther() {
         assertThatThrownBy(() -> assertThat(List.of(0, 1, 2, 3, 4)).allMatch(RingTest::isQuickBetweenNeighboursOf))

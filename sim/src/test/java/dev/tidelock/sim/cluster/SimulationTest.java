@@ -52,7 +52,7 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runTimed, 11134, 1).failures()).isEmpty();
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void aTimeoutsVerdictComesInTime() {
         assertThat(Seeds.run(Simulation::runTimed, 20823, 1).failures().toString())

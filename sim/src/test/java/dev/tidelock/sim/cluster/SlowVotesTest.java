@@ -109,7 +109,7 @@ class SlowVotesTest {
         assertThat(List.of(near, far)).extracting(Service::completions).containsOnly(2);
     }
 
-    /** Expected to fail for the longer stall, as the README's known issues say. */
+    /** Expected to fail for the longer stall, as the known issues say. */
     @Test
     void aFarWriterKeepsItsTurnWhileItsServerStalls() {
         assertThat(firstItemAfterAStallOf(20)).isEqualTo(item(1));

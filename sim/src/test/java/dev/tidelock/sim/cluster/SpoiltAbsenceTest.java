@@ -28,7 +28,7 @@ class SpoiltAbsenceTest {
                 .isLessThan(BOUND_MILLIS);
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void norIfTheyAreCancelled() {
         long millis = longestWaitMillis(reader -> {
@@ -41,7 +41,7 @@ class SpoiltAbsenceTest {
         assertThatThrownBy(() -> assertThat(millis).isLessThan(BOUND_MILLIS)).isInstanceOf(AssertionError.class);
     }
 
-    /** Expected to fail for the short gaps, as the README's known issues say. */
+    /** Expected to fail for the short gaps, as the known issues say. */
     @Test
     void aLowPutUsesAGapInAFarHighStream() {
         assertThat(lowPutsBesideAHighOneEvery(200)).isPositive();

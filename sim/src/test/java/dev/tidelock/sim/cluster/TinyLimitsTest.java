@@ -214,7 +214,7 @@ class TinyLimitsTest {
         assertThat(out.taken).hasSize(150);
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             100 | sync(in, y) fifo<999>(y, x) filter<"value.lap == 1">(x, out) filter<"value.lap == 0">(x, w) GROW(w, y)

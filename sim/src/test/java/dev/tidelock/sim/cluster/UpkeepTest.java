@@ -139,7 +139,7 @@ class UpkeepTest {
         assertOnTime((cluster, turn) -> moveOnce(cluster, turn, 20));
     }
 
-    /** Expected to fail, as the README's known issues say. */
+    /** Expected to fail, as the known issues say. */
     @Test
     void whichIsNeverTooMuch() {
         assertThatThrownBy(() -> assertOnTime((cluster, turn) -> moveOnce(cluster, turn, 160)))

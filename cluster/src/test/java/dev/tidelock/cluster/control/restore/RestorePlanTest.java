@@ -36,7 +36,7 @@ class RestorePlanTest {
         assertThatCode(() -> place(itemBytes, 2 * HEAP_BYTES)).hasMessageContaining("larger heaps");
     }
 
-    /** Expected to fail, as the README's known issues say: when it stops throwing, keep only what is inside. */
+    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
     void aTwinTakesThoseQueuesFromABackupAtTheFirstLevel() {
         assertThatThrownBy(() -> place(MemoryPlan.queueBytes(0, HEAP_BYTES) + 1, null))
