@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Beside running servers of release 0.4.0, whose bin/tidelock is `--old`, this release refuses to start, says what to do
+"""Beside running servers of 0.4.0, whose bin/tidelock is `--old`, this release refuses to start, says what to do
 and leaves the folder as it was. Stopped whole, the cluster gets level 2 and keeps every item, and so does its backup.
 
 With `--then`, the bin/tidelock of 0.5.0, the servers have been rolled to that, and its upgrade was not finished.

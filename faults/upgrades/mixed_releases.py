@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Real servers of the last release, whose bin/tidelock is `--old`, roll to this one, back, and on through `upgrade --finish`.
+"""Servers of the last release, whose bin/tidelock is `--old`, roll to this one, back, and through `upgrade --finish`.
 
-In each stage connectors are deployed, changed, moved and undeployed, every kind of buffer gets an item, and a backup is
-taken. Wiped servers get the other release's snapshots. In the end every item is there once and in order, and each backup
-restores wherever its level is read.
+In each stage connectors are deployed, changed, moved and undeployed, every kind of buffer gets an item, and a backup
+is taken. Wiped servers get the other release's snapshots. In the end every item is there once and in order, and each
+backup restores wherever its level is read.
 """
 
 from pathlib import Path
