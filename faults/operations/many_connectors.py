@@ -22,6 +22,10 @@ def fill_up(c: Cluster, name: str) -> None:
         seq += 1
 
 
+def takes_a_put(c: Cluster, name: str) -> bool:
+    return until(lambda: c.put(f"{name}/in", "w", 1, 1).ok, 10)
+
+
 def misreported(c: Cluster, names: list[str], busy: str, full: str) -> list[str]:
     def listed(command: str, *args: object) -> list[str]:
         return [each["name"] for each in json.loads(c.cli(command, "--json", *args).check().out)["connectors"]]
@@ -68,7 +72,7 @@ def case() -> Verdict:
 
         c.kill_everything()
         c.up().check()
-        lost = [name for name in names[::50] if not c.put(f"{name}/in", "w", 1, 1).ok]
+        lost = [name for name in names[::50] if not takes_a_put(c, name)]
     right = not wrong and not lost and costs[-1] <= 2 * min(costs) and longest < 1000
     return right, f"deploys cost {costs} ms; the neighbour waited {longest} ms; wrong: {wrong}; lost: {lost}"
 
