@@ -68,11 +68,12 @@ class WhyCausesTest {
     }
 
     @Test
-    void aLossyThatWaitsForAMissingTakeIsNotSaidToBeInDoubt() {
+    void aMissingTakeBehindALossyIsNamedOnlyToItsReader() {
         cluster.deploy("doubt", "import reo.lossy; main(in, out) { lossy(in, out) }");
         send("doubt", "out", session -> session.take(2, Session.NO_TIMEOUT));
 
-        await("doubt/in", "earlier-seq out");
+        await("doubt/out", "earlier-seq out", "no-put in");
+        await("doubt/in");
     }
 
     @Test
