@@ -4,14 +4,14 @@ import json
 import re
 import shlex
 
-from harness.cluster import Cluster, say
+from harness.cluster import Cluster, say, until
 
 ADVICE = re.compile(r" has (.*) first; .*`tidelock (dead add .*)`")
 
 
 def set_aside(c: Cluster, port: str, bad: object) -> bool:
     """Returns whether `status --check` failed, and `why` gave a command for that item which may be run twice."""
-    if c.cli("status", "--check").code != 1:
+    if not until(lambda: c.cli("status", "--check").code == 1, 5):
         say("`status --check` passes")
         return False
     causes = json.loads(c.cli("why", port, "--json").out)["causes"]
@@ -27,4 +27,4 @@ def letters(c: Cluster) -> list[object]:
 
 
 def is_cleared(c: Cluster) -> bool:
-    return c.cli("status", "--check").code == 0
+    return until(lambda: c.cli("status", "--check").code == 0, 5)

@@ -39,6 +39,8 @@ public final class Diagnosis {
 
     private static final Result UNKNOWN = new Unknown();
     private static final int NO_ITEM = -1;
+    private static final long UNITS_TO_READ = 1_000 / Effort.NANOS_PER_UNIT;
+    private static final long UNITS_TO_PLAN = 50_000 / Effort.NANOS_PER_UNIT;
 
     /** Besides the operators, the functions of two operands for which {@link #standIns} holds. */
     private static final Set<String> TEXT_TESTS = Set.of("matches", "contains", "startsWith", "endsWith");
@@ -49,13 +51,17 @@ public final class Diagnosis {
     private final Expression expression;
     private final Function<Reads.Field, BitSet> origins;
     private final Effort effort;
-    private final int item;
 
-    private Diagnosis(Expression expression, Function<Reads.Field, BitSet> origins, Effort effort, int item) {
+    /** By the ids of the parts. */
+    private final Map<Long, Expression> programs = new HashMap<>();
+
+    /** The one whose parts are evaluated. */
+    private int item = NO_ITEM;
+
+    private Diagnosis(Expression expression, Function<Reads.Field, BitSet> origins, Effort effort) {
         this.expression = expression;
         this.origins = origins;
         this.effort = effort;
-        this.item = item;
     }
 
     /**
@@ -77,18 +83,7 @@ public final class Diagnosis {
             if (unreadable >= 0 || failed.failure().isTooCostly()) {
                 return Optional.empty();
             }
-            return expression.bind(effort, failed.arguments().toArray(Value[]::new), bindings -> {
-                if (new Diagnosis(expression, origins, effort, NO_ITEM).judge(bindings) instanceof Fails) {
-                    return Optional.empty();
-                }
-                for (int suspect : suspects) {
-                    if (new Diagnosis(expression, origins, effort, suspect).judge(bindings)
-                            instanceof Fails(var failure)) {
-                        return Optional.of(new Proof(suspect, failure));
-                    }
-                }
-                return Optional.empty();
-            });
+            return expression.bind(effort, failed.arguments().toArray(Value[]::new), bindings -> new Diagnosis(expression, origins, effort).prove(suspects, bindings));
         } catch (ExpressionException _) {
             return Optional.empty();
         } finally {
@@ -102,13 +97,25 @@ public final class Diagnosis {
         return items;
     }
 
-    private Result judge(Map<String, Object> bindings) {
-        return judge(expression.syntax(), Reads.in(expression), bindings);
+    private Optional<Proof> prove(List<Integer> suspects, Map<String, Object> bindings) {
+        Reads reads = Reads.in(expression);
+        if (judge(expression.syntax(), reads, bindings) instanceof Fails) {
+            // Its constants fail, whatever the items.
+            return Optional.empty();
+        }
+        for (int suspect : suspects) {
+            item = suspect;
+            if (judge(expression.syntax(), reads, bindings) instanceof Fails(var failure)) {
+                return Optional.of(new Proof(suspect, failure));
+            }
+        }
+        return Optional.empty();
     }
 
     private Result judge(CelExpr part, Reads reads, Map<String, Object> bindings) {
-        effort.spend(1);
-        BitSet items = madeFrom(reads.of(part, List.of()), origins);
+        Set<Reads.Field> fields = reads.of(part, List.of());
+        effort.spend(UNITS_TO_READ * (1L + fields.size()));
+        BitSet items = madeFrom(fields, origins);
         if (items.stream().allMatch(other -> other == item)) {
             return evaluate(part, bindings);
         }
@@ -167,20 +174,23 @@ public final class Diagnosis {
         if (!(range instanceof Known(Object value))) {
             return range;
         }
-        if (!((value instanceof Map<?, ?> map ? map.keySet() : value) instanceof Collection<?> elements)) {
-            return failureOf(part, bindings);
+        // That evaluation is metered as a whole, and so bounds the search for the element.
+        if (!(evaluate(part, bindings) instanceof Fails whole) || whole.failure().isTooCostly()) {
+            return UNKNOWN;
         }
-        // Only a loop that builds a list goes through all elements, and lets no later one hide a failure.
+        if (!((value instanceof Map<?, ?> map ? map.keySet() : value) instanceof Collection<?> elements)) {
+            return whole;
+        }
+        // Only a loop that builds a list lets no later element hide a failure.
         if (loop.accuInit().getKind() != CelExpr.ExprKind.Kind.LIST) {
             return UNKNOWN;
         }
-        Reads inside = reads.inside(loop);
         Map<String, Object> inner = new HashMap<>(bindings);
         inner.put(loop.accuVar(), List.of());
         for (Object element : Iterables.limit(elements, Expressions.MAX_ITERATIONS)) {
             inner.put(loop.iterVar(), element);
-            if (judge(loop.loopStep(), inside, inner) instanceof Fails fails) {
-                return fails;
+            if (evaluate(loop.loopStep(), inner) instanceof Fails) {
+                return judge(loop.loopStep(), reads.inside(loop), inner) instanceof Fails fails ? fails : UNKNOWN;
             }
         }
         return UNKNOWN;
@@ -231,7 +241,13 @@ public final class Diagnosis {
 
     private Result evaluate(CelExpr part, Map<String, Object> bindings) {
         try {
-            return new Known(expression.part(part).evaluate(effort, bindings));
+            Expression program = programs.get(part.id());
+            if (program == null) {
+                effort.spend(UNITS_TO_PLAN);
+                program = expression.part(part);
+                programs.put(part.id(), program);
+            }
+            return new Known(program.evaluate(effort, bindings));
         } catch (ExpressionException e) {
             return new Fails(e);
         }

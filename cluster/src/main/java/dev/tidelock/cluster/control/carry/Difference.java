@@ -1,5 +1,7 @@
 package dev.tidelock.cluster.control.carry;
 
+import java.util.Optional;
+import dev.tidelock.model.Expectations;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -159,6 +161,12 @@ public final class Difference {
     private static String primitive(Primitive primitive) {
         if (primitive instanceof Primitive.Keyed keyed) {
             return keyed.source();
+        }
+        Optional<String> test = primitive instanceof Primitive.Filter filter
+                ? Expectations.testIn(filter.expression())
+                : Optional.empty();
+        if (test.isPresent()) {
+            return "expect<\"" + test.get() + "\">";
         }
         String name = primitive.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         return name
