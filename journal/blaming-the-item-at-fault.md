@@ -56,7 +56,7 @@ A refused put is reported too. That is a false alarm if the put was the bad one,
 | An ordinary step at the item's own fragment, on condition of the item's id | Chosen. Every fragment of a region with an expression has a buffer for letters already. |
 
 The id is a hash of the deployment, the holder, the item, and its number in the buffer. A cell has no numbers, so it keeps the id of the step that last changed it. Without that, a repeat would also set aside an equal item that had come since.
-So one id covers a repeat, a failover, and an item that has changed since the operator looked. The letter's cause names the id, which is how a repeat learns that it was done. If a reader has taken the letter by then, the repeat is told only that the item has gone.
+So one id covers a repeat, a failover, and an item that has changed since the operator looked. The letter's cause names the id, which is how a repeat learns that it was done. If a reader has taken the letter by then, the repeat is told only that the item has gone. So a call that has seen the item there, and then finds neither it nor its letter, ends as unknown and not as refused.
 
 The end may be lent to another fragment. That needs no care, since a round that was planned on the item falls short like any other on a stale offer. The order does block the end until the rounds that hold it are over, or a stream of refused puts would keep it out.
 

@@ -83,7 +83,10 @@ public final class Diagnosis {
             if (unreadable >= 0 || failed.failure().isTooCostly()) {
                 return Optional.empty();
             }
-            return expression.bind(effort, failed.arguments().toArray(Value[]::new), bindings -> new Diagnosis(expression, origins, effort).prove(suspects, bindings));
+            return expression.bind(
+                    effort,
+                    failed.arguments().toArray(Value[]::new),
+                    bindings -> new Diagnosis(expression, origins, effort).prove(suspects, bindings));
         } catch (ExpressionException _) {
             return Optional.empty();
         } finally {
@@ -175,7 +178,8 @@ public final class Diagnosis {
             return range;
         }
         // That evaluation is metered as a whole, and so bounds the search for the element.
-        if (!(evaluate(part, bindings) instanceof Fails whole) || whole.failure().isTooCostly()) {
+        if (!(evaluate(part, bindings) instanceof Fails whole)
+                || whole.failure().isTooCostly()) {
             return UNKNOWN;
         }
         if (!((value instanceof Map<?, ?> map ? map.keySet() : value) instanceof Collection<?> elements)) {

@@ -1,5 +1,7 @@
 package dev.tidelock.cli.command;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.tidelock.cli.Failure;
@@ -88,25 +90,46 @@ final class DeadCommand {
             @Mixin Output output) {
         try (Tidelock connection = cluster.connect()) {
             Transfers.Admin admin = ClusterOption.admin(connection);
-            Dead.First first = item == null
-                    ? admin.call("dead-first", new Dead.Look(connector, holder, true), Dead.First.class)
-                    : new Dead.First(holder, item, "null", false, true);
+            var look = new Dead.Look(connector, holder, true);
+            Dead.First first =
+                    item == null ? admin.call("dead-first", look, Dead.First.class) : ifFirst(admin, look, item);
+            var order = first == null
+                    ? new Dead.Addition(connector, holder, requireNonNull(item))
+                    : new Dead.Addition(connector, first.buffer(), first.item());
             try {
-                Dead.Added added = admin.call(
-                        "dead-add", new Dead.Addition(connector, first.buffer(), first.item()), Dead.Added.class);
+                Dead.Added added = admin.call("dead-add", order, Dead.Added.class);
                 output.report(
                         added,
                         () -> Output.line("Item " + added.item() + " of " + added.buffer() + " is a dead letter"
-                                + (first.omitted() ? "." : ": " + shortened(first.value()))));
+                                + (first == null || first.omitted() ? "." : ": " + shortened(first.value()))));
             } catch (TidelockException e) {
+                // The library repeats a call that had no answer, so this may be the refusal of a repeat.
+                if (e.code() == TidelockException.Code.CONFLICT
+                        && first != null
+                        && ifFirst(admin, look, first.item()) == null) {
+                    throw Failure.unknown(String.valueOf(e.getMessage()));
+                }
                 // Without the id, a repeat could set the next item aside too.
-                if (item == null && e.code() == TidelockException.Code.UNREACHABLE) {
+                if (e.code() == TidelockException.Code.UNREACHABLE && item == null) {
                     Output.note("To repeat this for the same item: "
                             + cluster.commandLine(
-                                    List.of("dead", "add", connector, first.buffer(), "--item", first.item())));
+                                    List.of("dead", "add", connector, order.buffer(), "--item", order.item())));
                 }
                 throw e;
             }
+        }
+    }
+
+    /** Null unless the first item has that id. */
+    private static Dead.@Nullable First ifFirst(Transfers.Admin admin, Dead.Look look, String item) {
+        try {
+            Dead.First first = admin.call("dead-first", look, Dead.First.class);
+            return first.item().equals(item) ? first : null;
+        } catch (TidelockException e) {
+            if (e.code() != TidelockException.Code.CONFLICT) {
+                throw e;
+            }
+            return null;
         }
     }
 

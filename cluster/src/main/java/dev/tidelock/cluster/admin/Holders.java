@@ -61,13 +61,20 @@ final class Holders {
     }
 
     Dead.Added setAside(Dead.Addition request) {
-        Found found = order(request.buffer(), request.item(), PATIENCE);
+        Found found = order(request.buffer(), null, PATIENCE);
+        boolean wasFirst = found.answer().state() == FirstItem.State.THERE
+                && found.answer().id().equals(request.item());
+        if (wasFirst) {
+            found = order(found.holder(), request.item(), PATIENCE);
+        }
         if (found.answer().state() == FirstItem.State.NO_DEAD_LETTERS) {
             throw refusal("no expression reads " + found.holder()
                     + ", so it has no dead letters; take its items, or `purge` it");
         }
         if (found.answer().state() != FirstItem.State.SET_ASIDE && !hasLetter(found.layout(), request.item())) {
-            throw refusal(
+            // A leader may have carried the order out, and failed before it answered.
+            throw new ClusterException(
+                    wasFirst ? ClusterException.Kind.UNCERTAIN : ClusterException.Kind.REFUSED,
                     ("item %s is no longer the first in %s, and is no dead letter now: it has flowed, it was set aside "
                                     + "and its letter was taken, or the connector was changed")
                             .formatted(request.item(), found.holder()));

@@ -1,7 +1,5 @@
 package dev.tidelock.cluster.control.carry;
 
-import java.util.Optional;
-import dev.tidelock.model.Expectations;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -17,6 +15,7 @@ import dev.tidelock.compiler.compare.Succession.Slot;
 import dev.tidelock.engine.Stock;
 import dev.tidelock.model.Connector;
 import dev.tidelock.model.End;
+import dev.tidelock.model.Expectations;
 import dev.tidelock.model.Json;
 import dev.tidelock.model.PlacementRule;
 import dev.tidelock.model.Primitive;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
