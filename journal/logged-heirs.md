@@ -12,7 +12,7 @@ A model tester found that, and two wrong answers of `--keep` and `--drop` ([one]
 1. The judge runs while the connector stands still, and its verdict, `Heirs`, is logged with the state that fills the new parts. It lists what each old buffer and cell holds, and the shares of those that each new one gets.
 2. Filling follows that record. It first counts the old parts again, and begins afresh if they are not as it says.
 3. The new parts are then counted, and compared with it: the items of every buffer, and the fingerprint of every cell that inherits. A mismatch calls the change off.
-4. A change with no record loses its new parts, and goes back to the state that decides. That covers earlier releases, their folders and backups, and any failover at level 2.
+4. A change with no record loses its new parts, and goes back to the state that decides. That covers earlier releases, their folders and backups, and any failover at level 2. Only 0.1.0 and 0.2.0 let new parts fire at once, so theirs are [finished by their own rules](converting-old-data.md).
 5. A name in a flag means one buffer. At level 2, flags that 0.5.0 would read otherwise are refused, before the change is logged.
 
 Ports are not in the record. They go by name and direction, which needs no judge, and their clients keep coming until the switch.
