@@ -39,7 +39,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--sun-misc-unsafe-memory-access=allow @jvm.options -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
+          <!-- Eight seeds at once, so that the tests which run beside them keep their cores. -->
+          <argLine>--sun-misc-unsafe-memory-access=allow -Djava.util.concurrent.ForkJoinPool.common.parallelism=7 @jvm.options -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Uses one connector of a cluster that has healed, where everything must work. */
@@ -58,7 +59,10 @@ final class Audit {
         tenant.clients.forEach(Client::stop);
         for (Client client : tenant.clients) {
             require(client.endsWithin(PATIENCE), "an operation never gets its outcome: " + client);
-            client.requireNoComplaint();
+            within(client, () -> {
+                client.repeatLast();
+                return true;
+            });
         }
     }
 
@@ -136,12 +140,17 @@ final class Audit {
     }
 
     private long complete(Client client) {
+        return within(client, () -> client.operate(TIMEOUT))
+                .orElseThrow(() -> new AssertionError("a step that is enabled never fires: " + client));
+    }
+
+    private <T> T within(Client client, Supplier<T> work) {
         var over = new CompletableFuture<Boolean>();
         world.clock.after(
                 PATIENCE.toNanos(), () -> require(over.isDone(), "an operation never gets its outcome: " + client));
-        Optional<Long> item = client.operate(TIMEOUT);
+        T result = work.get();
         over.complete(true);
         client.requireNoComplaint();
-        return item.orElseThrow(() -> new AssertionError("a step that is enabled never fires: " + client));
+        return result;
     }
 }

@@ -23,6 +23,7 @@ import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -33,6 +34,8 @@ final class Client {
     private static final String PADDING = "x".repeat(40_000);
     private static final Duration SILENCE = Duration.ofSeconds(2);
 
+    private record Settled(Request request, Response response) {}
+
     private final Stage stage;
     private final World world;
     private final Tenant tenant;
@@ -41,6 +44,7 @@ final class Client {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private boolean stays;
     private long seq = 1;
+    private @Nullable Settled last;
     private boolean stopping;
     private boolean abandoned;
 
@@ -93,7 +97,9 @@ final class Client {
     Optional<Long> operate(Duration timeout) {
         boolean puts = Ledger.operationAt(port) == Operation.PUT;
         long item = puts ? stage.nextNumber() : 0;
-        Request.Builder request = opening();
+
+        // It keeps the last outcome, for a repeat.
+        Request.Builder request = opening().setDone(Math.max(0, seq - 2));
         if (puts) {
             String json =
                     world.mix.bulky && port.equals(Ledger.IN) ? "\"" + item + PADDING + "\"" : Long.toString(item);
@@ -102,10 +108,11 @@ final class Client {
             request.addTakes(Takes.newBuilder().setFirstSeq(seq).setCount(1));
         }
         long sentNanos = world.clock.nanos();
-        Response response = settle(request.build(), timeout);
+        Response response = settle(request.build(), timeout, false);
         if (response == null) {
             return Optional.empty();
         }
+        last = new Settled(request.build(), response);
         Completed completed = response.getCompletedCount() == 0 ? null : response.getCompleted(0);
         long moved =
                 puts || completed == null ? item : itemIn(completed.getValues(0).toStringUtf8());
@@ -119,12 +126,37 @@ final class Client {
         tenant.ledger.add(entry);
         tenant.keepsMarks |= completed != null;
         world.note(completed == null ? "operation is refused" : "operation completes", entry);
+        if (world.stormy && world.chance(0.1)) {
+            world.rest(1500);
+            repeatLast();
+        }
         return completed == null ? Optional.empty() : Optional.of(moved);
+    }
+
+    /** As if the answer had been lost. It must come again, whatever became of the connector, unless the client has said done. */
+    void repeatLast() {
+        Settled first = last;
+        Response again = first == null ? null : settle(first.request(), SILENCE, true);
+        if (first != null && again != null && !outcome(again).equals(outcome(first.response()))) {
+            complaint = "a repeat has another outcome: " + outcome(again) + " after " + outcome(first.response());
+        }
+    }
+
+    private static List<?> outcome(Response response) {
+        return response.getCompletedList().stream()
+                .map(completed -> List.of(completed.getStepsList(), completed.getValuesList()))
+                .toList();
+    }
+
+    /** Its outcomes may be erased from now on. */
+    void dropLast() {
+        last = null;
     }
 
     /** Lets the cluster forget all its outcomes, if a server answers at once. */
     void sayDone() {
-        var _ = Waiting.done(send(opening().build(), SILENCE), SILENCE);
+        dropLast();
+        var _ = Waiting.done(send(opening().setDone(seq - 1).build(), SILENCE), SILENCE);
     }
 
     private Request.Builder opening() {
@@ -132,12 +164,11 @@ final class Client {
                 .setOpen(Open.newBuilder()
                         .setPort(tenant.name + "/" + port)
                         .setClient(name)
-                        .setProtocol(1))
-                .setDone(seq - 1);
+                        .setProtocol(1));
     }
 
-    private @Nullable Response settle(Request request, Duration timeout) {
-        for (boolean inDoubt = false; !abandoned && (inDoubt || !stopping); world.rest(300)) {
+    private @Nullable Response settle(Request request, Duration timeout, boolean repeat) {
+        for (boolean inDoubt = repeat; !abandoned && (inDoubt || !stopping); world.rest(300)) {
             Request.Builder attempt = request.toBuilder();
             attempt.getOpenBuilder().setStay(stays);
             CompletableFuture<Response> answer = send(attempt.build(), timeout);

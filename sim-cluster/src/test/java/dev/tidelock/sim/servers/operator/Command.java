@@ -28,7 +28,7 @@ enum Command implements Kind {
     PURGE(4),
     MOVE(6),
     RETRY_LETTERS(3),
-    DROP_LETTERS(2),
+    DROP_LETTERS(3),
     SET_ASIDE(3),
     DESCRIBE(4),
     QUESTION(3),

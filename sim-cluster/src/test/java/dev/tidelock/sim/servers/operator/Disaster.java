@@ -4,7 +4,6 @@ import dev.tidelock.cluster.catalog.Shard;
 import dev.tidelock.sim.cluster.Clock;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
-import dev.tidelock.sim.servers.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,9 +34,8 @@ enum Disaster implements Kind {
 
     /** Copies now what will be put back. The result strikes. */
     Runnable prepare(Stage stage) {
-        World world = stage.world;
         return switch (this) {
-            case SHARD_IS_PUT_BACK -> putBack(stage, Machine.folderOf(1 + world.random.nextInt(world.mix.servers)));
+            case SHARD_IS_PUT_BACK -> putBack(stage, Machine.folderOf(stage.anyShard()));
             case CATALOG_IS_PUT_BACK -> putBack(stage, Machine.folderOf(Shard.CATALOG));
             case ALL_FOLDERS_ARE_PUT_BACK -> putBack(stage, Machine.DATA);
             case TWO_SERVERS_ARE_LOST -> () -> lose(stage, twoOf(stage));

@@ -54,8 +54,7 @@ enum Fault implements Kind {
         switch (this) {
             case KILL -> down(world, victim, victim::kill, nanos);
             case KILL_CATALOG_LEADER_AFTER_A_WRITE -> killAfterWrite(stage, Shard.CATALOG, nanos);
-            case KILL_SHARD_LEADER_AFTER_A_WRITE ->
-                killAfterWrite(stage, 1 + world.random.nextInt(world.mix.servers), nanos);
+            case KILL_SHARD_LEADER_AFTER_A_WRITE -> killAfterWrite(stage, stage.anyShard(), nanos);
             case POWER_CUT_IN_A_DISK_CALL -> cutPowerInDiskCall(world, victim, nanos);
             case POWER_CUT_FOR_ALL ->
                 cluster.machines().forEach(machine -> down(world, machine, machine::losePower, world.span(3000)));

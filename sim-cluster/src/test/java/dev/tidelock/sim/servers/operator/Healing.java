@@ -126,7 +126,7 @@ final class Healing {
 
     /** Returns what the operator reads. */
     private String recover(Membership.Recover request) {
-        stage.desk.killsNextServer = world.chance(0.3);
+        stage.desk.killsNextServer = world.chance(0.5);
         Answer<Membership.Recovered> answer = stage.desk.ask(request.toString(), admin -> admin.recover(request));
         if (answer.reply().isPresent() && !stage.givenUp.isEmpty()) {
             stage.cluster.bringBack(stage.givenUp.removeFirst());

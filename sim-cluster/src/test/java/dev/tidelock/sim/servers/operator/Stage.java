@@ -1,7 +1,10 @@
 package dev.tidelock.sim.servers.operator;
 
+import dev.tidelock.cluster.Directory.Route;
+import dev.tidelock.cluster.Member;
 import dev.tidelock.cluster.api.Status;
 import dev.tidelock.model.Release;
+import dev.tidelock.sim.servers.judge.Ledger;
 import dev.tidelock.sim.servers.judge.Span;
 import dev.tidelock.sim.servers.world.Cluster;
 import dev.tidelock.sim.servers.world.Machine;
@@ -9,6 +12,7 @@ import dev.tidelock.sim.servers.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,21 @@ final class Stage {
 
     Tenant anyTenant() {
         return world.pick(tenants);
+    }
+
+    /** Mostly one that runs a port. */
+    int anyShard() {
+        Machine asked = cluster.any();
+        Member member = asked.member();
+        String name = anyTenant().name;
+        String port = world.pick(List.of(Ledger.IN, Ledger.OUT));
+        int any = 1 + world.random.nextInt(world.mix.servers);
+        return member == null || world.chance(0.2)
+                ? any
+                : asked.program()
+                        .look(() -> Optional.ofNullable(member.directory().port(name, port)))
+                        .map(Route::shard)
+                        .orElse(any);
     }
 
     String anyServer() {

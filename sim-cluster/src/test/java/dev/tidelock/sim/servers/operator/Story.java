@@ -45,7 +45,7 @@ public final class Story {
         var stage = new Stage(world);
         var _ = new Healing(stage).run();
         Disaster disaster =
-                world.mix.faulty && world.chance(0.3) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
+                world.mix.faulty && world.chance(0.35) ? Kind.draw(world, Kind.menu(world, Disaster.values())) : null;
         storm(stage, disaster);
         var _ = new Healing(stage).run();
         if (disaster != null && world.chance(0.3)) {
@@ -58,6 +58,10 @@ public final class Story {
             var _ = new Healing(stage).run();
         }
         stage.tenants.forEach(tenant -> audit(stage, tenant));
+        if (disaster == null && world.chance(0.15)) {
+            stage.backups.add(SavedBackup.take(stage)
+                    .orElseThrow(() -> new AssertionError("a backup fails in a healthy cluster")));
+        }
         List<Ledger> ledgers = new ArrayList<>(
                 stage.tenants.stream().map(tenant -> tenant.ledger).toList());
         if (stage.disaster == null || stage.disaster.sparesCatalog()) {
@@ -97,10 +101,12 @@ public final class Story {
         }
         List<Command> commands = Kind.menu(world, Command.values());
         for (int count = 0; count < world.mix.operators; count++) {
-            whileStormy(
-                    stage,
-                    world.mix.commandEveryMillis,
-                    () -> Kind.draw(world, commands).run(stage));
+            whileStormy(stage, world.mix.commandEveryMillis, () -> {
+                if (world.chance(world.mix.aimedFaults)) {
+                    Fault.KILL_CATALOG_LEADER_AFTER_A_WRITE.strike(stage);
+                }
+                Kind.draw(world, commands).run(stage);
+            });
         }
         startFaults(stage);
         long stormNanos = world.mix.stormMillis * MILLISECOND;

@@ -166,6 +166,7 @@ final class Tenant {
         forgetting = true;
         clients.forEach(Client::stop);
         if (clients.stream().allMatch(client -> client.endsWithin(Duration.ofSeconds(5)))) {
+            clients.forEach(Client::dropLast);
             if (world.chance(0.7)) {
                 List.copyOf(clients).forEach(Client::sayDone);
             }

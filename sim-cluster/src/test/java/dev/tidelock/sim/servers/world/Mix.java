@@ -17,6 +17,9 @@ public final class Mix {
     /** Whether anything fails or is held up. Without that, a refusal needs a reason in the model. */
     public final boolean faulty;
 
+    /** The share of commands during which the leader of the catalog is killed. */
+    public final double aimedFaults;
+
     public final long faultEveryMillis;
     public final long longestFaultMillis;
 
@@ -41,6 +44,7 @@ public final class Mix {
         stormMillis = dice.pick(List.of(3_000, 6_000, 10_000));
         commandEveryMillis = dice.pick(List.of(200, 600, 1500));
         faulty = dice.chance(0.9);
+        aimedFaults = faulty ? dice.pick(List.of(0.0, 0.0, 0.3)) : 0;
         faultEveryMillis = dice.pick(List.of(1000, 2500, 6000));
         longestFaultMillis = dice.pick(List.of(200, 1500, 6000));
         beginsAtEarlierLevel = dice.chance(0.25);
