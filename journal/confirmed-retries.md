@@ -18,15 +18,24 @@ The flag is at a port. The `jobs` may be behind transformers, cuts, folds and bu
 | Carry the flag in the step | Offers, votes, decisions and their stored records would each change, and behind a buffer there is no take in the step. Not built. |
 | Ask the ports when a lease ends | They would have to store who got each ticket, and every expiry would wait for far shards. Not built. |
 | Count by default, and have ports report confirming takes | A lost report, or a retry that still lies in a buffer, would cost a sound job a try. Not built. |
-| **Ports report both kinds. Silence counts until a confirming take has come, and is free after that** | A connector without such takes behaves as in 0.5.0 under any fault. With them, a fault can only give a job one more run. |
+| **Ports report both kinds. Silence can be free only once a confirming take has come** | A connector without such takes behaves as in 0.5.0 under any fault. |
 
 `WorkTrails` follows the ways of `work` through each part, and tells the neighbours at cuts and split buffers. A port that it reaches looks for tickets anywhere in the items that it gives,
 since a worker needs its ticket however the job is reshaped. First attempts in their usual form are skipped by their first bytes, so the usual job sends no message. Other ports pay one test of a list.
 A retry's `Standing` is a fifth mark in its row, and one effect says that confirming takes have come. Both go wherever the table goes, and need level 3. A saved take keeps its flag in the log.
 
-If `work` reaches its ports in one step on one shard, reports are in the step's own record. Silence then means that a channel dropped the job, and that counts.
+### A retry of which no port has told
 
-**A wrong guess.** At first silence was always free. A job that a `filter` dropped was then given out for ever. The first repair took every filter for a buffer, because its dead letters have one.
+It was dropped, or it lies in a buffer, or its report is lost. Once confirming takes have come:
+
+| Known | The retry |
+|---|---|
+| A *sure way*, of syncs, mergers and fifos, brings every job to some take | is free. It cannot have been dropped. |
+| There is a *doubt* since it was offered: a link on the trail failed, a leader changed, or a confirming take got an item without a ticket | is free. Doubts end with their faults. |
+| Neither | counts. |
+
+**Wrong guesses.** At first silence was always free, and a job that a `filter` dropped was given out for ever. The first repair counted silence only if the ports were in the buffer's own step and shard.
+It left that loop behind cuts and buffers. It also counted the retries of a confirming take whose item had lost its ticket.
 
 ## What the libraries do
 
@@ -52,8 +61,8 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 
 ## What remains
 
-- **Behind a cut or a buffer, once a confirming take has come,** a retry that a channel drops is free, so such a job never fails. To the buffer it looks like one that waits in a fifo, or whose report was lost.
-  Telling them apart needs each channel to report what it drops. `expired_leases_total` shows it. A plain take's retry is free there too if a fault loses its report, or it is taken after its lease.
+- Without a sure way, a retry counts if it waits in a buffer for its whole lease, or if its report is that late on a link that has not failed. Telling those from a drop needs each channel to report what it drops.
+- Beside confirming takes, a plain take's retry is free if a fault loses its report, or it is taken after its lease.
 - A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
 - A retry that a confirming take and a plain one both get, as copies, is free.
 - A worker that confirms nothing, and always crashes, gets its job for ever.
@@ -63,6 +72,6 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 
 ## Tests
 
-`SilentWorkerTest` has nine ways from the buffer to the port, with both kinds of take and failovers. `verify` reads `confirm` from a history. It demands that such a retry is free, and that all count if no take confirms.
+`SilentWorkerTest` has nine ways from the buffer to the port, with both kinds of take and failovers. `verify` reads `confirm` from a history. It demands that such a retry is free if syncs lead to its port, and that all count if no take confirms.
 It allows either for a plain take beside confirming ones, since it does not know where faults were. In the simulator's connectors with a `jobs`, none, a third, two thirds or all of the clients confirm.
 The code that this replaced is in [attempts](attempts/watching-silent-workers).

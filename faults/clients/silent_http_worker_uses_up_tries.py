@@ -14,7 +14,7 @@ from harness.cluster import Cluster, Verdict, options, run
 from harness.open_requests import Sent
 
 BODY = """(in, work, result, out, failed) {
-  jobs<"", "500ms", 3, 10>(in, leased, result, out, failed) transformer<"[value.attempt, value.ticket]">(leased, work)
+  jobs<"", "500ms", 3, 10>(in, leased, result, out, failed) transformer<"[value.attempt]">(leased, work)
 }"""
 BODIES = {
     "saved": BODY.replace("(in, work,", "(in, news, work,").replace("\n}", " lossy(news, work)\n}"),

@@ -52,12 +52,14 @@ public record JobResult(
         private static final Pattern FIRST_ATTEMPT = Pattern.compile("\\{\"ticket\":\"[^\"]*\",\"attempt\":1,");
         private static final int MOST_HEAD_BYTES = 96;
 
-        /** Those anywhere in an item's text, since channels may reshape it. A first attempt that is as {@code work} gave it is not read. */
-        public static List<Ticket> ofRetriesIn(Value item) {
+        /** Whether the item is a first attempt, as {@code work} gave it. It reads only the head. */
+        public static boolean isOfFirstAttempt(Value item) {
             ByteString head = item.bytes().substring(0, Math.min(item.size(), MOST_HEAD_BYTES));
-            if (FIRST_ATTEMPT.matcher(head.toString(ISO_8859_1)).lookingAt()) {
-                return List.of();
-            }
+            return FIRST_ATTEMPT.matcher(head.toString(ISO_8859_1)).lookingAt();
+        }
+
+        /** Those anywhere in an item's text, since channels may reshape it. */
+        public static List<Ticket> allIn(Value item) {
             return FORM.matcher(item.bytes().toString(ISO_8859_1))
                     .results()
                     .map(Ticket::of)

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The ways that items can take through one part, as a directed graph. */
@@ -29,6 +30,7 @@ public final class Ways {
     public static final class Place {
         final List<Place> next = new ArrayList<>(1);
         final List<Place> previous = new ArrayList<>(1);
+        private final List<Place> surelyNext = new ArrayList<>(0);
         private final List<String> takePorts = new ArrayList<>(0);
         private final List<Crossing> crossings = new ArrayList<>(0);
 
@@ -43,6 +45,13 @@ public final class Ways {
         void leadTo(Place other) {
             next.add(other);
             other.previous.add(this);
+        }
+
+        private void leadTo(Place other, boolean surely) {
+            leadTo(other);
+            if (surely) {
+                surelyNext.add(other);
+            }
         }
     }
 
@@ -83,18 +92,23 @@ public final class Ways {
         return requireNonNull(shared.get(name));
     }
 
-    public boolean isExitOfHolder(Place place) {
-        return exits.contains(place);
-    }
-
     /** Adds the places that an item can get to from there, other than as a dead letter, and returns those that are new. */
     public List<Place> follow(Place from, Set<Place> reached) {
+        return follow(from, reached, place -> place.next);
+    }
+
+    /** The same for the places that every item gets to from there, unchanged. */
+    public List<Place> followSurely(Place from, Set<Place> reached) {
+        return follow(from, reached, place -> place.surelyNext);
+    }
+
+    private List<Place> follow(Place from, Set<Place> reached, Function<Place, List<Place>> onward) {
         List<Place> found = new ArrayList<>();
         Deque<Place> open = new ArrayDeque<>(List.of(from));
         for (Place place = open.poll(); place != null; place = open.poll()) {
             if (!failing.contains(place) && reached.add(place)) {
                 found.add(place);
-                open.addAll(place.next);
+                open.addAll(onward.apply(place));
             }
         }
         return found;
@@ -108,9 +122,10 @@ public final class Ways {
         for (End end : fragment.ends()) {
             String name = Buffer.nameAt(end.name());
             if (end.kind() == End.Kind.PUSH) {
-                (end.node() == End.NO_NODE ? failures : nodes.get(end.node())).leadTo(holder(name).entrance);
+                (end.node() == End.NO_NODE ? failures : nodes.get(end.node()))
+                        .leadTo(holder(name).entrance, !end.lossy());
             } else if (end.kind() == End.Kind.POP) {
-                holder(name).exit.leadTo(nodes.get(end.node()));
+                holder(name).exit.leadTo(nodes.get(end.node()), true);
                 behindEnds.put(end.name(), nodes.get(end.node()));
             } else if (end.kind() == End.Kind.TAKE) {
                 nodes.get(end.node()).takePorts.add(end.name());
@@ -122,14 +137,16 @@ public final class Ways {
             shared.put(name, wire);
             if (cut.outgoing()) {
                 wire.crossings.add(new Crossing(name, cut.neighbour()));
-                nodes.get(cut.node()).leadTo(wire);
+                nodes.get(cut.node()).leadTo(wire, true);
             } else {
-                wire.leadTo(nodes.get(cut.node()));
+                wire.leadTo(nodes.get(cut.node()), true);
             }
         }
         for (Fragment.Atom atom : fragment.atoms()) {
             Place channel = new Place();
-            atom.inputs().forEach(node -> nodes.get(node).leadTo(channel));
+            boolean passesAll =
+                    atom.primitive() instanceof Primitive.Sync || atom.primitive() instanceof Primitive.PriorityMerger;
+            atom.inputs().forEach(node -> nodes.get(node).leadTo(channel, passesAll));
             if (atom.primitive() instanceof Primitive.Rules rules) {
                 List<Holder> cells = atom.cells().stream()
                         .map(end ->
@@ -140,7 +157,7 @@ public final class Ways {
                 List<Place> outputs = atom.outputs().stream().map(nodes::get).toList();
                 rules.rules().forEach(rule -> add(rule, inputs, outputs, cells));
             } else if (!takesResults(atom.primitive())) {
-                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node)));
+                atom.outputs().forEach(node -> channel.leadTo(nodes.get(node), true));
             }
             if (mayFail(atom.primitive())) {
                 channel.leadTo(failures);
@@ -184,7 +201,7 @@ public final class Ways {
     Holder holder(String name) {
         return holders.computeIfAbsent(name, _ -> {
             Holder holder = new Holder(new Place(), new Place());
-            holder.entrance.leadTo(holder.exit);
+            holder.entrance.leadTo(holder.exit, true);
             exits.add(holder.exit);
             return holder;
         });

@@ -105,6 +105,9 @@ final class Jobs implements Kind {
         /** While it is offered or leased. */
         Standing standing = Standing.COUNTED;
 
+        /** The {@link WorkTrail#doubts} when it was offered. Those of an earlier leader are not known. */
+        long doubts = -1;
+
         Job(long id, Line line) {
             this.id = id;
             this.line = line;
@@ -481,6 +484,7 @@ final class Jobs implements Kind {
             if (oldest != null || enlist(job)) {
                 job.serial = table.newSerial() | (job.serial & LAPSED);
                 job.standing = maySpareRetries && job.attempts > 0 ? Standing.UNCLAIMED : Standing.COUNTED;
+                job.doubts = trail.doubts();
                 job.toldLeaseMillis = definition.leaseMillis();
                 if (oldest == null || passedOver.remove(job)) {
                     inlet.recall(job.id);
@@ -608,7 +612,7 @@ final class Jobs implements Kind {
     }
 
     private void saveReports() {
-        if (hasConfirmingTakes && maySpareRetries && !trail.isDirect()) {
+        if (hasConfirmingTakes && maySpareRetries) {
             table.noteConfirmingTakes();
         }
         reported.forEach(job -> save(job, State.LEASED));
@@ -764,7 +768,8 @@ final class Jobs implements Kind {
 
     /** Returns false while what is to leave is on disk. */
     private boolean expire(Job job) {
-        if (job.standing.counts(table.store.hasConfirmingTakes() && !trail.isDirect())) {
+        boolean mayGoUntold = table.store.hasConfirmingTakes() && (trail.hasSureWay() || job.doubts != trail.doubts());
+        if (job.standing.counts(mayGoUntold)) {
             return fail(job, EXPIRED, 0, maySpareRetries);
         }
         table.part.context.count(Counter.UNCOUNTED_RETRIES);

@@ -281,6 +281,9 @@ final class AssembledPart {
 
     void lose(int neighbour) {
         cutRegions().forEach(region -> region.negotiation().lose(neighbour));
+        if (trails != null) {
+            trails.lose(neighbour);
+        }
     }
 
     /** Phase 2's messages name their own routes, and are safe whoever brings them. Others must be for this very stay. */
@@ -356,9 +359,7 @@ final class AssembledPart {
             region.schedule();
         }
         for (KeyedStore stored : store.keyed()) {
-            Region givesIn = ends.get(stored.face().index()).region;
-            KeyedBuffer buffer =
-                    new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name(), givesIn));
+            KeyedBuffer buffer = new KeyedBuffer(live, stored, ends, () -> trails().begin(stored.buffer.name()));
             keyed.put(stored.buffer.name(), buffer);
             ends.addAll(buffer.hiddenEnds);
         }

@@ -2,9 +2,8 @@ package dev.tidelock.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidelock.automaton.cel.JobResult;
+import dev.tidelock.automaton.cel.JobResult.Ticket;
 import dev.tidelock.engine.buffer.Ways;
-import dev.tidelock.engine.end.Region;
 import dev.tidelock.engine.keyed.KeyedBuffer;
 import dev.tidelock.engine.keyed.WorkTrail;
 import dev.tidelock.engine.link.Urgency;
@@ -12,8 +11,10 @@ import dev.tidelock.engine.part.LivePart;
 import dev.tidelock.engine.port.PortEnd;
 import dev.tidelock.engine.port.TakeWatcher;
 import dev.tidelock.engine.proto.Messages;
+import dev.tidelock.engine.proto.Messages.WorkReport;
 import dev.tidelock.model.Value;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +25,7 @@ import java.util.Set;
  * Tells each {@code jobs} which kind of take has got its retries, whatever lies between. The buffer lays a <i>trail</i> along all ways
  * that its work can go, from part to part. The ports that it reaches report back along it.
  *
- * <p>No part of it is saved: a trail is laid again to a neighbour that has a new leader. A report that a fault loses can only leave a
- * retry uncounted, since the buffer has saved that confirming takes come.
+ * <p>No part of it is saved: a trail is laid again to a neighbour that has a new leader, and the buffer hears that reports may be lost.
  */
 final class WorkTrails {
     private final LivePart part;
@@ -42,42 +42,54 @@ final class WorkTrails {
     }
 
     /** For a buffer of this part. */
-    WorkTrail begin(String jobs, Region givenIn) {
+    WorkTrail begin(String jobs) {
         Trail trail = trail(jobs, List.of());
-        trail.extend(ways.behind(jobs));
-        trail.direct = !givenIn.isCut() && trail.reached.stream().noneMatch(ways::isExitOfHolder);
+        trail.extend(ways.behind(jobs), true);
         return trail;
     }
 
     void greet(int neighbour) {
         for (Trail trail : trails.values()) {
-            trail.crossings.stream().filter(way -> way.neighbour() == neighbour).forEach(trail::lay);
+            trail.crossings.keySet().stream()
+                    .filter(way -> way.neighbour() == neighbour)
+                    .forEach(trail::lay);
             if (trail.route.contains(neighbour)) {
-                trail.repeatNews();
+                trail.repeatFacts();
+            }
+        }
+        lose(neighbour);
+    }
+
+    void lose(int neighbour) {
+        for (Trail trail : trails.values()) {
+            if (trail.crossings.keySet().stream().anyMatch(way -> way.neighbour() == neighbour)) {
+                trail.tell(WorkReport.Kind.DOUBT);
             }
         }
     }
 
     void receive(Messages.WorkTrail message) {
         Trail trail = trail(message.getJobs(), message.getRouteList());
-        trail.extend(ways.shared(message.getCrossing()));
-        trail.repeatNews();
+        trail.extend(ways.shared(message.getCrossing()), message.getSure());
+        trail.repeatFacts();
     }
 
-    void receive(Messages.WorkReport report) {
+    void receive(WorkReport report) {
         Trail trail = trails.get(report.getJobs());
-        if (trail != null) {
-            trail.hasConfirmingClients |= report.getConfirms();
+        WorkReport.Kind kind = report.getKind();
+        if (trail != null && (kind == WorkReport.Kind.CONFIRMING_CLIENT || kind == WorkReport.Kind.SURE_WAY)) {
+            trail.facts.add(kind);
         }
         List<Integer> route = report.getRouteList();
         int place = route.indexOf(part.store.part().shard());
         if (place > 0) {
             part.send(route.get(place - 1), Messages.Message.newBuilder().setWorkReport(report), Urgency.NOW);
-        } else {
-            requireNonNull(keyed.get(report.getJobs()))
-                    .noteTake(
-                            report.hasJob() ? new JobResult.Ticket(report.getJob(), report.getSerial()) : null,
-                            report.getConfirms());
+        } else if (kind == WorkReport.Kind.DOUBT) {
+            requireNonNull(trail).doubts++;
+        } else if (kind != WorkReport.Kind.SURE_WAY) {
+            Ticket retry =
+                    kind == WorkReport.Kind.CONFIRMING_CLIENT ? null : new Ticket(report.getJob(), report.getSerial());
+            requireNonNull(keyed.get(report.getJobs())).noteTake(retry, kind != WorkReport.Kind.PLAIN_TAKE);
         }
     }
 
@@ -97,12 +109,15 @@ final class WorkTrails {
         private final List<Integer> route;
 
         private final Set<Ways.Place> reached = new HashSet<>();
-        private final List<Ways.Crossing> crossings = new ArrayList<>(0);
+        private final Set<Ways.Place> surelyReached = new HashSet<>();
 
-        /** Here or further on. */
-        private boolean hasConfirmingClients;
+        /** With whether every job comes there. */
+        private final Map<Ways.Crossing, Boolean> crossings = new LinkedHashMap<>(0);
 
-        private boolean direct;
+        /** The reports that stay true, from here or further on. */
+        private final Set<WorkReport.Kind> facts = EnumSet.noneOf(WorkReport.Kind.class);
+
+        private long doubts;
 
         /** Only its buffer knows when the other parts can read of it. */
         private boolean goesAfar;
@@ -114,63 +129,86 @@ final class WorkTrails {
         }
 
         @Override
-        public boolean isDirect() {
-            return direct;
+        public boolean hasSureWay() {
+            return facts.contains(WorkReport.Kind.SURE_WAY);
+        }
+
+        @Override
+        public long doubts() {
+            return doubts;
         }
 
         @Override
         public void layAfar() {
             goesAfar = true;
-            crossings.forEach(this::lay);
-        }
-
-        void extend(Ways.Place from) {
-            for (Ways.Place place : ways.follow(from, reached)) {
-                place.takePorts()
-                        .forEach(port ->
-                                requireNonNull(ports.get(port)).takeWatchers.add(this));
-                place.crossings().forEach(this::lay);
-                crossings.addAll(place.crossings());
-            }
-        }
-
-        void lay(Ways.Crossing way) {
-            if (!goesAfar) {
-                return;
-            }
-            Messages.WorkTrail.Builder trail = Messages.WorkTrail.newBuilder()
-                    .setJobs(jobs)
-                    .addAllRoute(route)
-                    .setCrossing(way.name());
-            part.send(way.neighbour(), Messages.Message.newBuilder().setWorkTrail(trail), Urgency.NOW);
-        }
-
-        void repeatNews() {
-            if (hasConfirmingClients) {
-                noteConfirmingClient();
-            }
+            crossings.keySet().forEach(this::lay);
         }
 
         @Override
         public void noteConfirmingClient() {
-            receive(report(true).build());
+            tell(WorkReport.Kind.CONFIRMING_CLIENT);
         }
 
         @Override
         public void noteTaken(Value item, boolean confirms) {
-            for (JobResult.Ticket ticket : JobResult.Ticket.ofRetriesIn(item)) {
-                receive(report(confirms)
+            if (Ticket.isOfFirstAttempt(item)) {
+                return;
+            }
+            List<Ticket> tickets = Ticket.allIn(item);
+            if (tickets.isEmpty() && confirms) {
+                tell(WorkReport.Kind.DOUBT);
+            }
+            for (Ticket ticket : tickets) {
+                receive(report(confirms ? WorkReport.Kind.CONFIRMING_TAKE : WorkReport.Kind.PLAIN_TAKE)
                         .setJob(ticket.job())
                         .setSerial(ticket.serial())
                         .build());
             }
         }
 
-        private Messages.WorkReport.Builder report(boolean confirms) {
-            return Messages.WorkReport.newBuilder()
-                    .setJobs(jobs)
-                    .addAllRoute(route)
-                    .setConfirms(confirms);
+        void extend(Ways.Place from, boolean sure) {
+            for (Ways.Place place : ways.follow(from, reached)) {
+                place.takePorts()
+                        .forEach(port ->
+                                requireNonNull(ports.get(port)).takeWatchers.add(this));
+                place.crossings().forEach(way -> cross(way, false));
+            }
+            for (Ways.Place place : sure ? ways.followSurely(from, surelyReached) : List.<Ways.Place>of()) {
+                if (place.takePorts().stream()
+                        .anyMatch(port ->
+                                !requireNonNull(ports.get(port)).definition.lossy())) {
+                    tell(WorkReport.Kind.SURE_WAY);
+                }
+                place.crossings().forEach(way -> cross(way, true));
+            }
+        }
+
+        private void cross(Ways.Crossing way, boolean sure) {
+            crossings.put(way, sure);
+            lay(way);
+        }
+
+        void lay(Ways.Crossing way) {
+            if (goesAfar) {
+                Messages.WorkTrail.Builder trail = Messages.WorkTrail.newBuilder()
+                        .setJobs(jobs)
+                        .addAllRoute(route)
+                        .setCrossing(way.name())
+                        .setSure(crossings.getOrDefault(way, false));
+                part.send(way.neighbour(), Messages.Message.newBuilder().setWorkTrail(trail), Urgency.NOW);
+            }
+        }
+
+        void repeatFacts() {
+            List.copyOf(facts).forEach(this::tell);
+        }
+
+        void tell(WorkReport.Kind kind) {
+            receive(report(kind).build());
+        }
+
+        private WorkReport.Builder report(WorkReport.Kind kind) {
+            return WorkReport.newBuilder().setJobs(jobs).addAllRoute(route).setKind(kind);
         }
     }
 }

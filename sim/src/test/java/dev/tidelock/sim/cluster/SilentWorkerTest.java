@@ -2,7 +2,6 @@ package dev.tidelock.sim.cluster;
 
 import static dev.tidelock.sim.cluster.Service.item;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidelock.model.Value;
 import dev.tidelock.verify.meaning.Values;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers let leases end, of one job that has three tries of a second each. */
 class SilentWorkerTest {
@@ -165,24 +165,37 @@ class SilentWorkerTest {
         assertThat(failures(cluster)).isEmpty();
     }
 
-    @Test
-    void butOneThatAFilterDropsCounts() {
-        Lockstep cluster = new Way("filter<\"value.job != 1\">(w, work)", "work=0").deploy();
-        confirming(cluster, "idle").take();
+    static Stream<Way> droppingWays() {
+        String filter = "filter<\"value.job != 1\">";
+        return Stream.of(
+                new Way(filter + "(w, work)", "work=0"),
+                new Way("sync(w, m) " + filter + "(m, work)", "m=1 work=1"),
+                new Way("sync(w, m) lossy(m, work)", "m=1 work=2"),
+                new Way("fifo1(w, m) " + filter + "(m, n) fifo1(n, work)", "m=1 n=1 work=2"),
+                new Way("fifo1(w, m) transformer<\"value.absent\">(m, work)", "m=0 work=0"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("droppingWays")
+    void butOneThatAChannelDropsCounts(Way way) {
+        Lockstep cluster = way.deploy();
+        Service idle = confirming(cluster, "idle");
+        if (!way.channels().contains("lossy")) {
+            idle.take();
+        }
         putJob(cluster, 4000);
 
         assertThat(failures(cluster)).hasSize(1);
     }
 
-    /** Expected to fail, as the known issues say: when it stops throwing, keep only what is inside. */
     @Test
-    void alsoBehindACut() {
-        Lockstep cluster = new Way("sync(w, m) filter<\"value.job != 1\">(m, work)", "m=1 work=1").deploy();
-        confirming(cluster, "idle").take();
-        putJob(cluster, 4000);
-        List<Value> failed = failures(cluster);
+    void aTakeThatConfirmsNeedNotBeShownItsTicket() {
+        Lockstep cluster = new Way("transformer<\"[value.attempt]\">(w, work)", "work=0").deploy();
+        Service worker = confirming(cluster, "silent");
+        worker.takeAll(4);
+        putJob(cluster, 5000);
 
-        assertThatThrownBy(() -> assertThat(failed).hasSize(1)).isInstanceOf(AssertionError.class);
+        assertThat(worker.taken).extracting(Value::toString).containsExactly("[1]", "[2]", "[2]", "[2]");
     }
 
     @Test
@@ -198,20 +211,22 @@ class SilentWorkerTest {
         assertThat(attempts(worker)).containsExactly(1, 2, 2, 2);
     }
 
-    @Test
-    void aReportThatIsLostLeavesTheRetryFree() {
-        Lockstep cluster = new Way("fifo1(w, work)", "work=1").deploy();
+    @ParameterizedTest
+    @ValueSource(strings = {"sync(m, work)", "filter<\"true\">(m, work)"})
+    void aReportThatIsLostLeavesTheRetryFree(String last) {
+        Lockstep cluster = new Way("fifo1(w, m) " + last, "m=1 work=1").deploy();
         Service worker = confirming(cluster, "silent");
         worker.takeAll(3);
         putJob(cluster, 900);
         cluster.host(1).delayed = true;
-        cluster.run(1500);
-        cluster.elect(1);
-        worker = confirming(cluster, "next");
-        worker.take();
         cluster.run(500);
+        cluster.elect(1);
+        Service next = confirming(cluster, "next");
+        next.take();
+        cluster.run(1000);
 
-        assertThat(attempts(worker)).containsExactly(2);
+        assertThat(attempts(worker)).containsExactly(1, 2);
+        assertThat(attempts(next)).containsExactly(2);
     }
 
     @Test

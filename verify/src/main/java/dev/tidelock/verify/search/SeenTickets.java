@@ -30,6 +30,7 @@ final class SeenTickets implements KeyedModel.Tickets {
 
     private final Set<String> all = new HashSet<>();
     private final boolean anyConfirms;
+    private final boolean showsAllWork;
     private boolean areInOrder = true;
 
     SeenTickets(Wiring wiring, List<Client> clients) {
@@ -37,12 +38,13 @@ final class SeenTickets implements KeyedModel.Tickets {
                 .filter(client -> !client.puts && wiring.has(Primitive.Jobs.class::isInstance))
                 .flatMap(client -> client.ops().stream())
                 .toList();
+        showsAllWork = showsAllWork(wiring);
         anyConfirms = asked.stream().anyMatch(take -> take.everConfirms);
         asked.stream()
                 .filter(Op::completed)
                 .sorted(Comparator.<Op>comparingLong(take -> take.answeredNs).thenComparingLong(take -> take.seq))
                 .forEach(this::learn);
-        areInOrder &= !anyConfirms || (asked.stream().noneMatch(Op::uncertain) && showsAllWork(wiring));
+        areInOrder &= !anyConfirms || (asked.stream().noneMatch(Op::uncertain) && showsAllWork);
     }
 
     /**
@@ -61,7 +63,7 @@ final class SeenTickets implements KeyedModel.Tickets {
                 : MADE_UP.of(Values.key(job) >>> Byte.SIZE, job, attempt, uncounted);
     }
 
-    /** A buffer on another shard than the port may fail to hear who got a retry. It then goes by whether takes that confirm have come. */
+    /** A buffer on another shard than the port may fail to hear who got a retry. It then goes by whether takes that confirm have come, and a channel may have dropped it. */
     @Override
     public Lapse lapse(Value ticket, Value job, long dueNs) {
         if (!anyConfirms) {
@@ -69,7 +71,7 @@ final class SeenTickets implements KeyedModel.Tickets {
         }
         boolean confirms =
                 takes.containsKey(ticket) && takes.get(ticket).stream().allMatch(take -> take.alwaysConfirms);
-        return confirms && confirmingSinceNs.getOrDefault(Values.key(job), Long.MAX_VALUE) <= dueNs
+        return confirms && showsAllWork && confirmingSinceNs.getOrDefault(Values.key(job), Long.MAX_VALUE) <= dueNs
                 ? Lapse.IS_FREE
                 : Lapse.EITHER;
     }
