@@ -21,7 +21,7 @@ The timers also held steps for clients that had died. [Twin runs](twin-runs.md) 
 | A receipt names the last `seq` up to which all are saved or settled. | A request behind a gap is offered to no step, so it must not seem to count. |
 | A request that times out without a verdict waits on while a later one has its receipt. Its client hears `unknown` once. | Withdrawing it would open a gap that the client did not make. |
 | For the same reason, a lease does not end a request before one that has time left. | A request with a timeout is promised to need no lease. |
-| A change that adds a `lossy` or a priority logs its new saving ports with the pause. Running again erases that. | A later leader saves too, and a change that is called off needs no order to undo it. |
+| A change that adds a `lossy` or a priority logs its new saving ports with the pause. Running again erases that. | A later leader saves too, and a change that is called off needs no order to undo it. That also withdraws what absent clients had saved (`failover_in_refused_change_keeps_take`). |
 
 `Gaps`, `closeInDoubt`, the redial wait and the wait for anyone are deleted.
 
@@ -50,6 +50,7 @@ All were weighed by reading, except where a result is given.
 
 Deleting `Gaps` seemed to cost only takes that had no receipt. But it had also covered gaps that the server made itself, when it gave up a timed request between two others. That is the fourth rule.
 `ReceiptsTest.aTakeThatTimesOutBetweenTwoOthersLeavesNoGap` shows it.
+It had covered the turn in which a cancelled request awaits its refusal too. The server has the next request then, so the port counts as unknown for that turn, with no timer.
 
 ## Cost
 

@@ -44,6 +44,9 @@ public final class ClientLane extends Lane {
     /** Whether requests wait only for the client to say done. */
     private boolean heldBack;
 
+    /** Whether requests wait only for a cancelled one before them to be refused. */
+    private boolean behindCancelled;
+
     /** Whether the port ended a stream as it closed, which its successor should wait for. */
     boolean redirected;
 
@@ -134,9 +137,10 @@ public final class ClientLane extends Lane {
         return port.savesRequests() ? durable.saveAll() : durable.saveFirst();
     }
 
-    /** What is in the log may no longer belong there. */
-    void reviewSaved() {
+    /** The port saves no requests after all, so they wait only while their client is there. */
+    void forgetSuccessor() {
         if (durable != null) {
+            withdrawDetached();
             durable.reviewSaved();
         }
     }
@@ -487,6 +491,11 @@ public final class ClientLane extends Lane {
 
     /** Tells the port whether it looks as if no request waited here, though one does. */
     private void reviewHeldBack() {
+        if (behindCancelled != (waiting.limit() <= position() && arrived() > 1)) {
+            behindCancelled = !behindCancelled;
+            port.lanesBehindCancelled += behindCancelled ? 1 : -1;
+            port.noteAwaited();
+        }
         if (heldBack != (kept.isOverLimit() && arrived() > 0)) {
             heldBack = !heldBack;
             port.lanesOverLimit += heldBack ? 1 : -1;

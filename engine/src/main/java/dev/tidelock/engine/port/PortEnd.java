@@ -45,6 +45,9 @@ public final class PortEnd extends OwnEnd {
     /** Lanes whose requests wait because they keep as many bytes as they may. */
     int lanesOverLimit;
 
+    /** Lanes whose requests wait for the refusal of a cancelled one, which comes at the end of the turn. */
+    int lanesBehindCancelled;
+
     private long waitingBytes;
 
     final AwaitedClients awaited = new AwaitedClients(this);
@@ -118,7 +121,7 @@ public final class PortEnd extends OwnEnd {
         hasSuccessor = false;
         if (savesForSuccessor) {
             savesForSuccessor = false;
-            lanes().forEach(ClientLane::reviewSaved);
+            lanes().forEach(ClientLane::forgetSuccessor);
         }
     }
 
@@ -218,15 +221,19 @@ public final class PortEnd extends OwnEnd {
 
     @Override
     public boolean isKnown() {
-        return !isOverLimit() && awaited.isEmpty() && !hasLanesAside();
+        return !isOverLimit() && !expectsRequest() && !hasLanesAside();
     }
 
     @Override
     public boolean awaitsWord() {
-        return !awaited.isEmpty() && canBeReason();
+        return expectsRequest() && canBeReason();
     }
 
-    /** It has begun or ceased to await a client. */
+    private boolean expectsRequest() {
+        return lanesBehindCancelled > 0 || !awaited.isEmpty();
+    }
+
+    /** It has begun or ceased to await a request or a client. */
     void noteAwaited() {
         if (awaitedWord != awaitsWord()) {
             awaitedWord = !awaitedWord;

@@ -56,22 +56,6 @@ class OutcomesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "in=0 out=1"})
-    void lossyWaitsForATakeThatALaterOneShowsToBeOnItsWay(String placement) {
-        Lockstep cluster = new Lockstep("(in, out) { lossy(in, out) }", placement);
-        Service in = cluster.open("in");
-        Service out = cluster.open("out");
-        out.session.take(2, Session.NO_TIMEOUT);
-        cluster.run(1500);
-        in.put(ONE);
-        assertThat(in.hears()).isEmpty();
-
-        out.session.take(1, Session.NO_TIMEOUT);
-        cluster.run(200);
-        assertThat(out.taken).containsExactly(ONE);
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"", CUT})
     void anEarlySeqIsHeldAndItsTimeoutAnswersUnknown(String placement) {
         Lockstep cluster = new Lockstep(PIPE, placement);

@@ -45,10 +45,13 @@ class ReceiptsTest {
         assertThat(back.receipt).isEqualTo(2);
     }
 
-    @Test
-    void aTakeBehindAGapHasNoReceiptAndHoldsNoStep() {
+    @ParameterizedTest
+    @ValueSource(strings = {"out=0", "out=1"})
+    void aTakeBehindAGapHasNoReceiptAndHoldsNoStep(String placement) {
+        cluster = new Lockstep(TAP, "in=0 " + placement);
         Service reader = cluster.open("out");
         reader.session.take(2, NO_TIMEOUT);
+        cluster.run(100);
         assertThat(put(1).hears()).containsExactly("1 completed");
         assertThat(reader.receipt).isZero();
 
@@ -172,6 +175,17 @@ class ReceiptsTest {
         cluster.open("out").session.take(1, NO_TIMEOUT);
         cluster.run(5);
         cluster.elect(0);
+
+        assertThat(put(1).hears()).isEmpty();
+    }
+
+    @Test
+    void norTheTakeOfAClientThatAFailoverInItHasCutOff() {
+        cluster = new Lockstep(WIRE, "in=0 out=0");
+        cluster.open("out").take();
+        Change change = cluster.change(TAP, "in=1 out=2").through(Change.Step.PAUSE);
+        cluster.elect(0);
+        change.callOff();
 
         assertThat(put(1).hears()).isEmpty();
     }
