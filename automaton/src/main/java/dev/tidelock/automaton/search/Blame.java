@@ -47,9 +47,14 @@ final class Blame {
         // Emptying an atom's own state would start a total again, or stop the atom for good.
         List<Integer> items =
                 suspects.stream().filter(end -> !circuit.isOwnState(end)).toList();
+        // A stored item is not at fault by itself if another has steered it to the expression.
+        List<Integer> unsteered = items.stream()
+                .filter(item ->
+                        isPut(item) || (!read.awaitsInput && deciders.stream().allMatch(item::equals)))
+                .toList();
         Optional<Diagnosis.Proof> proof = involved.cardinality() == 1
-                ? items.stream().findFirst().map(only -> new Diagnosis.Proof(only, failed.failure()))
-                : prove(failed, items, deciders);
+                ? unsteered.stream().findFirst().map(only -> new Diagnosis.Proof(only, failed.failure()))
+                : prove(failed, unsteered);
         if (proof.isPresent()) {
             return Failure.of(proof.get().item(), fault(proof.get().failure()));
         }
@@ -61,14 +66,11 @@ final class Blame {
                 fault(failed.failure()));
     }
 
-    /** A stored item is not at fault by itself if another has steered it to the expression. */
-    private Optional<Diagnosis.Proof> prove(Evaluation failed, List<Integer> items, BitSet deciders) {
+    private Optional<Diagnosis.Proof> prove(Evaluation failed, List<Integer> items) {
         Map<Reads.Field, BitSet> origins = new HashMap<>();
         return Diagnosis.of(
                 failed,
-                items.stream()
-                        .filter(item -> isPut(item) || deciders.stream().allMatch(item::equals))
-                        .toList(),
+                items,
                 field -> origins.computeIfAbsent(field, _ -> {
                     Provenance provenance = new Provenance(flow);
                     provenance.trace(failed.atom(), failed.terms().get(field.argument()), field.path());

@@ -25,6 +25,9 @@ final class Provenance {
     /** The ends that were reached. */
     final BitSet ends = new BitSet();
 
+    /** Whether one of the {@link #deciders} is not known yet, since an output flows before all inputs of its rule do. */
+    boolean awaitsInput;
+
     /** The filters and rule-based atoms that the values have come through. */
     private final BitSet passed = new BitSet();
 
@@ -65,6 +68,7 @@ final class Provenance {
             }
         });
         tests.followAll();
+        awaitsInput = tests.awaitsInput;
         BitSet deciders = new BitSet();
         tests.ends.stream().filter(end -> !circuit.isOwnState(end)).forEach(deciders::set);
         return deciders;
@@ -108,7 +112,11 @@ final class Provenance {
         switch (trail.term()) {
             case Term.Input(int index) -> {
                 int node = circuit.nodeOf[circuit.firstWire[atom] + index];
-                followWire(flow.colouring.writer[node], trail.path());
+                if (flow.colouring.flows(node)) {
+                    followWire(flow.colouring.writer[node], trail.path());
+                } else {
+                    awaitsInput = true;
+                }
             }
             case Term.Memory(int cell) -> ends.set(circuit.rules(atom).cells[cell]);
             case Term.Cel cel -> followResult(atom, circuit.rules(atom).expression(cel), cel.arguments(), trail.path());

@@ -273,6 +273,17 @@ class BlameTest {
     }
 
     @Test
+    void aGuardMayReadAnInputThatFlowsAfterTheOutput() {
+        var cluster = new Lockstep("""
+                (in, out) { fifo1(in, a) loop(a, back, x) transformer<"value.n">(x, back) sync(x, out) }
+                loop(a?, b?, c!) { #RBA {a, b, c} b != 0, c = a }""", "");
+        cluster.open("in").put(json("1"));
+        cluster.open("out").take();
+        cluster.run(10);
+        assertThat(new Holders(cluster).blocked()).containsExactly("in->a");
+    }
+
+    @Test
     void aPutThatIsAtFaultByItselfBlocksNothing() {
         Booking booking = new Booking(DIRECT + binop("a.n + b"));
         booking.free("1");
