@@ -33,12 +33,16 @@ final class Problems {
         };
     }
 
+    /** Of several holders it proposes none, since that would be a guess. */
     static String blocked(Deployment deployment, PartReport.Blockage blockage) {
-        return "%s; `tidelock inspect %s` shows the items, and `%s` sets the first of one aside"
+        return "%s; `tidelock why` or `inspect` shows the items, and `%s` sets a bad one aside"
                 .formatted(
                         failure(deployment, blockage),
-                        deployment.name(),
-                        deadAdd(deployment.name(), blockage.holders().getFirst()));
+                        deadAdd(
+                                deployment.name(),
+                                blockage.holders().size() == 1
+                                        ? blockage.holders().getFirst()
+                                        : "BUFFER_OR_CELL"));
     }
 
     static String failure(Deployment deployment, PartReport.Blockage blockage) {
