@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness import cluster as library
 from harness.backups import SEEDS
-from harness.cluster import require, say, until
+from harness.cluster import Answer, require, say, until
 from harness.servers_by_hand import ByHand
 
 THIS = library.TIDELOCK
@@ -59,7 +59,7 @@ class Mixed(ByHand):
         job = self.take("keep/work", "worker", stage, via=stage % 3).check().value
         self.send("keep/result", {"ticket": job["ticket"], "value": stage})
         waiting = self.ask(stage % 3, "keep/tapped", stage, 30)
-        require(until(lambda: self.send("keep/tap", stage) or waiting.done(), 30), "a waiting take got nothing")
+        require(until(lambda: self.send("keep/tap", stage).ok and waiting.done(), 30), "a waiting take got nothing")
 
         self.deploy(f"brief{stage}", "(in, out) { fifo<5>(in, out) }")
         self.send(f"brief{stage}/in", stage)
@@ -72,9 +72,9 @@ class Mixed(ByHand):
         self.cli("backup", backup := Path(BACKUPS.name, str(stage))).check()
         return backup
 
-    def send(self, port: str, value: object) -> None:
+    def send(self, port: str, value: object) -> Answer:
         seq = self.call("resume", {"port": port, "client": "writer"}).check().body["nextSeq"]
-        self.put(port, "writer", int(seq), value, via=int(seq) % 3).check()
+        return self.put(port, "writer", int(seq), value, via=int(seq) % 3).check()
 
     def lacks(self, stages: int) -> list[str]:
         numbers = list(range(1, stages + 1))

@@ -104,7 +104,7 @@ public interface Admin {
      */
     void conclude(long deployment, List<ByteString> decisions, Runnable saved);
 
-    /** Ends a part, and keeps its clients' outcomes. A catalog that 0.4.0 leads orders it after {@link #conclude}. */
+    /** Ends a part, and keeps its clients' outcomes.  */
     void discard(long deployment, Runnable saved);
 
     /**

@@ -1,7 +1,6 @@
 package dev.tidelock.engine;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What a part tells the other parts of its connector about its backlog.
@@ -13,10 +12,6 @@ import java.util.Objects;
  */
 public record BacklogUse(
         String connector, long deployment, long bytes, long maxBytes, boolean lacksDisk, List<String> marks) {
-    public BacklogUse {
-        // Release 0.4.0 sends none.
-        marks = Objects.requireNonNullElse(marks, List.of());
-    }
 
     /** Whether it means anything to the other parts. */
     public boolean matters() {

@@ -2,24 +2,21 @@ package dev.tidelock.engine;
 
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's memory, as it concerns one deployment.
  *
  * @param usedBytes what the deployment's items and outcomes take there, with shared values counted once
  * @param roomBytes what its successor may bring there. That is past the shard's budget, so its writers may have to wait.
- * @param shelved for each keyed buffer with rows on shelves, its share of all that this heap can hand over. Null from release 0.4.0.
+ * @param shelved for each keyed buffer with rows on shelves, its share of all that this heap can hand over.
  */
-public record Space(
-        long usedBytes, long roomBytes, @Nullable Map<String, Double> shelved) {
+public record Space(long usedBytes, long roomBytes, Map<String, Double> shelved) {
     /** A move or a change brings the rows of the buffers that it carries back into this heap, wherever they go. */
     public boolean canHandOver(Predicate<String> buffers) {
-        return shelved == null
-                || shelved.entrySet().stream()
-                                .filter(share -> buffers.test(share.getKey()))
-                                .mapToDouble(Map.Entry::getValue)
-                                .sum()
-                        <= 1;
+        return shelved.entrySet().stream()
+                        .filter(share -> buffers.test(share.getKey()))
+                        .mapToDouble(Map.Entry::getValue)
+                        .sum()
+                <= 1;
     }
 }

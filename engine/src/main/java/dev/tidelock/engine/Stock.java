@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     cell, a fingerprint of its content, which is 0 only if it is empty
  * @param figure whether a cell's content, or a buffer's oldest item, is known to be a {@link Value#isFigure figure}
  * @param diskBytes what it has in chunks
- * @param span null unless it is a keyed buffer that can tell. Release 0.4 leaves it out
+ * @param span null unless it is a keyed buffer that can tell
  */
 public record Stock(
         End.Kind kind,

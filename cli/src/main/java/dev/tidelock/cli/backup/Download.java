@@ -126,12 +126,8 @@ public final class Download {
                 bytes += present.length;
             }
         }
-        Map<String, String> contents = new HashMap<>();
-        // A server of release 0.4 puts any number in a batch.
-        for (List<String> some : Iterables.partition(lacking.elementSet(), Backup.MOST_WANTED)) {
-            contents.putAll(read.apply(Set.copyOf(some)).contents());
-        }
-        for (String name : lacking.elementSet()) {
+        Map<String, String> contents = lacking.isEmpty() ? Map.of() : read.apply(Set.copyOf(lacking)).contents();
+for (String name : lacking.elementSet()) {
             byte[] content = Base64.getDecoder().decode(contents.getOrDefault(name, ""));
             folder.add(name, content);
             sentBytes.addAndGet(content.length);

@@ -89,7 +89,7 @@ final class Census {
             survey.fullPorts().forEach(port -> fullPorts.put(port.deployment(), port));
             Objects.requireNonNullElse(survey.blocked(), List.<Queries.Blocked>of())
                     .forEach(blocked -> blockages.put(blocked.deployment(), blocked.blockage()));
-            asleep.putAll(Objects.requireNonNullElse(survey.asleep(), Map.of()));
+            asleep.putAll(survey.asleep());
             if (survey.fault() != null) {
                 faults.put(server, survey.fault());
             }

@@ -67,7 +67,7 @@ class CensusTest {
                 List.of(copy),
                 List.of(),
                 List.of(),
-                null,
+                Map.of(),
                 null,
                 null,
                 Map.of(),
@@ -101,7 +101,7 @@ class CensusTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                null,
+                Map.of(),
                 null,
                 null,
                 Map.of("s1", why, "s2", why),
@@ -153,7 +153,8 @@ class CensusTest {
 
     private static Census leaderless(List<String> first, List<String> second, List<String> third) {
         var none = new Queries.Survey(
-                List.of(), List.of(), List.of(), null, null, null, Map.of(), Set.of(), "0.3.0", 1, null, null, null);
+                List.of(), List.of(), List.of(), Map.of(), null, null, Map.of(), Set.of(), "0.3.0", 1, null, null,
+                null);
         return new Census(
                 Catalogs.edited(Catalogs.crowd(5), edit -> edit.put(SHARD)),
                 Map.of(
@@ -174,7 +175,7 @@ class CensusTest {
                 List.of(copy),
                 List.of(),
                 List.of(),
-                null,
+                Map.of(),
                 null,
                 null,
                 Map.of(),

@@ -1,7 +1,5 @@
 package dev.tidelock.cluster.control.rollout;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidelock.cluster.catalog.Definition;
 import dev.tidelock.cluster.catalog.Layout;
 import dev.tidelock.cluster.control.carry.Consignments;
@@ -62,10 +60,7 @@ public record Capacity(String name, CatalogWriter writer, Calls calls, Room room
         if (!source.canHandOver(buffers)) {
             throw Refusals.of(
                     name + " has more open groups or jobs than its servers' heaps can carry over",
-                    requireNonNull(source.shelved()).keySet().stream()
-                            .filter(buffers)
-                            .sorted()
-                            .toList(),
+                    source.shelved().keySet().stream().filter(buffers).sorted().toList(),
                     "restart the servers with larger heaps, or purge those buffers");
         }
     }

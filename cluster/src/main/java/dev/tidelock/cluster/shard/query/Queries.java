@@ -101,7 +101,7 @@ public final class Queries {
      *
      * @param fault why it turns all clients away, in words that follow "which"
      * @param slow the slow ones among itself and its peers, with the reasons
-     * @param asleep by deployment, why its part sleeps; null from release 0.4.0
+     * @param asleep by deployment, why its part sleeps
      * @param blocked null from release 0.5.0
      * @param congested the peers that it hears, but late
      * @param revoked a digest of the tokens that it refuses; null from release 0.5.0
@@ -111,7 +111,7 @@ public final class Queries {
             List<CopyReport> copies,
             List<Fill> fills,
             List<FullPort> fullPorts,
-            @Nullable Map<Long, String> asleep,
+            Map<Long, String> asleep,
             @Nullable List<Blocked> blocked,
             @Nullable String fault,
             Map<String, Symptom> slow,

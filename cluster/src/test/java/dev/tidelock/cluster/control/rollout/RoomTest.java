@@ -23,7 +23,7 @@ class RoomTest {
     private long targetRoom = 100 << 20;
     private final Room room = new Room(
             deployments::stream,
-            (shard, _) -> shard == SOURCE ? new Space(HELD, HELD, null) : new Space(0, targetRoom, null));
+            (shard, _) -> shard == SOURCE ? new Space(HELD, HELD, Map.of()) : new Space(0, targetRoom, Map.of()));
 
     @Test
     void whatJustFitsIsLetIn() {

@@ -54,6 +54,8 @@ class ShardMachineTest {
     private final Server leader = new Server(SpillSpace.NONE);
     private final Server follower = new Server(SpillSpace.NONE);
 
+    private int level = Levels.TYPED;
+
     ShardMachineTest() {
         leader.machine.becameLeader(1);
         commit(ShardFormat.factRecord(new ShardFact.Order("queue", 1), Levels.TYPED));
@@ -84,6 +86,43 @@ class ShardMachineTest {
 
         assertThat(follower.itemsAsLeader()).isEqualTo(put);
         assertThat(leader.itemsAsLeader()).isEqualTo(put);
+    }
+
+    @Test
+    void factsAndItemsPassFromLevel2To3ThroughLogAndSnapshots() throws IOException {
+        List<ShardFact> early = List.of(new ShardFact.Recovered(4), new ShardFact.Stop("queue", 5));
+        level = Levels.LEAST_WRITTEN;
+        early.forEach(fact -> commit(ShardFormat.factRecord(fact, level)));
+        List<Value> put = put(3);
+        byte[] before = snapshotOf(leader);
+
+        level = Levels.TYPED;
+        byte[] later = ShardFormat.factRecord(new ShardFact.Recovered(9), level);
+        commit(later);
+        Server fromBefore = new Server(SpillSpace.NONE);
+        fromBefore.machine.restore(new ByteArrayInputStream(before));
+        fromBefore.machine.apply(ByteBuffer.wrap(later));
+        byte[] after = snapshotOf(fromBefore);
+        Server fromAfter = new Server(SpillSpace.NONE);
+        fromAfter.machine.restore(new ByteArrayInputStream(after));
+
+        assertThat(List.of(before, after))
+                .map(bytes -> ByteBuffer.wrap(bytes).getInt())
+                .containsExactly(2, 3);
+        for (Server server : List.of(follower, fromBefore, fromAfter)) {
+            assertThat(server.machine.holdings().facts().stream())
+                    .containsExactly(
+                            new ShardFact.Order("queue", 1),
+                            new ShardFact.Stop("queue", 5),
+                            new ShardFact.Recovered(9));
+            assertThat(server.itemsAsLeader()).isEqualTo(put);
+        }
+    }
+
+    private static byte[] snapshotOf(Server server) throws IOException {
+        var snapshot = new ByteArrayOutputStream();
+        server.machine.snapshot().writeTo(snapshot);
+        return snapshot.toByteArray();
     }
 
     @Test
@@ -208,7 +247,7 @@ class ShardMachineTest {
         Server(SpillSpace spillSpace) {
             machine = new ShardMachine(
                     part.shard(),
-                    () -> Levels.TYPED,
+                    () -> level,
                     this,
                     new Feeds(() -> 0),
                     spillSpace,
