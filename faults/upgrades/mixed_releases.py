@@ -6,14 +6,19 @@ is taken. Wiped servers get the other release's snapshots. In the end every item
 backup restores wherever its level is read.
 """
 
+from functools import partial
 from pathlib import Path
 
 from harness import cluster as library
 from harness.backups import SEEDS
-from harness.cluster import Verdict, options, require, run
+from harness.cluster import Verdict, options, require, run, until
 from harness.mixed import BACKUPS, KEEP, PLACES, THIS, Mixed, restored
 
 OPTIONS = options(old="", churn_mib=80)
+
+
+def has_three(folder: Path, pattern: str) -> bool:
+    return len({path.parent for path in folder.glob(pattern)}) == 3
 
 
 def roll(c: Mixed, old: Path) -> dict[str, Path]:
@@ -24,7 +29,9 @@ def roll(c: Mixed, old: Path) -> dict[str, Path]:
         c.switch(server, THIS, "terminate")
         backups["level 2"] = c.work()
     for server in SEEDS:
-        c.churn(c.queue_on(server), OPTIONS.churn_mib)
+        c.churn(queue := c.queue_on(server), OPTIONS.churn_mib)
+        snapshots = f"s?/groups/shard-{c.fragment(queue)['shard']}/data/snapshots/snapshot_*"
+        require(until(partial(has_three, c.dir, snapshots), 90), "the shard's copies took no snapshots")
     for server, fault in zip(SEEDS, ("wipe", "kill", "kill")):
         c.switch(server, old, fault)
         c.work()

@@ -1,7 +1,6 @@
 package dev.tidelock.cli.backup;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tidelock.cli.Failure;
@@ -14,7 +13,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -126,8 +124,9 @@ public final class Download {
                 bytes += present.length;
             }
         }
-        Map<String, String> contents = lacking.isEmpty() ? Map.of() : read.apply(Set.copyOf(lacking)).contents();
-for (String name : lacking.elementSet()) {
+        Map<String, String> contents =
+                lacking.isEmpty() ? Map.of() : read.apply(Set.copyOf(lacking)).contents();
+        for (String name : lacking.elementSet()) {
             byte[] content = Base64.getDecoder().decode(contents.getOrDefault(name, ""));
             folder.add(name, content);
             sentBytes.addAndGet(content.length);
