@@ -46,7 +46,7 @@ Runs ended with the chunk only in regions with no join. They now do in all.
 | 1848 | A share that waited for a whole buffer was aborted, and the buffer was kept for it for 1 s. | An abort releases it. After a refusal it is kept for two round trips, as timed by the decision. |
 | 11134 | A spout drew each item away from a router's older reader. Only sources gave way, and they looked only at the router's first output. That led to a drain, and never had its turn. | Spouts and rules give way too. Such an output counts with the age of the readers behind it in the order. |
 | 6044 | The oracle took an item that became a dead letter for one that a younger request had got. | It skips that, as it does a refused put. |
-| 20823 | A put before a branching `lossy` had no verdict after 12 round trips, since a far reader's takes spoilt each of its rounds. | **Not mended.** It gets one after four such tries. Steps kept their bound, and no promise limits a verdict. |
+| 20823 | A put before a branching `lossy` had no verdict after 12 round trips, since a far reader's takes spoilt each of its rounds. | **Not mended.** It gets one after four such tries. Steps kept their bound, and no promise limits a verdict. Since 0.6.0 this seed runs otherwise, and does not show it. |
 
 A longer wait for places voids fewer rounds when a reader pauses. Four round trips took 79 ms in `LoansTest` at round trips of 10 ms, which left no slack.
 Committing the steps that fit and keeping the rest open would void none, but a decision would no longer be final.

@@ -194,6 +194,12 @@ final class Request {
         return least;
     }
 
+    /** Whether nobody would be left to ask for it after a {@link #remove} of the session. */
+    boolean endsWith(PortSession session) {
+        return sessions.getLast() == session
+                && Iterables.all(sessions, other -> other == session || other.isDetached());
+    }
+
     /** The session asks no longer, and nor do detached ones that asked before it. */
     void remove(PortSession session) {
         List<PortSession> earlier = sessions.subList(0, Math.max(0, sessions.indexOf(session)));

@@ -415,7 +415,13 @@ final class Timeouts {
             return;
         }
         session.giveUp(request, reason);
-        if (request.expired && request.sessions().size() == 1 && lane.holdsUpReceipt(request)) {
+        if (request.endsWith(session) && lane.holdsUpReceipt(request)) {
+            request.removeIf(other -> other != session);
+            if (!request.expired) {
+                // A repeat had revived it, and has gone since.
+                request.expire(session, Request.Expiry.WAITED);
+                lane.sweep.schedule();
+            }
             request.overdue = true;
             request.stopTimers(session::equals);
             awaitRefusal(session, request);

@@ -52,13 +52,6 @@ class SimulationTest {
         assertThat(Seeds.run(Simulation::runTimed, 11134, 1).failures()).isEmpty();
     }
 
-    /** Expected to fail, as the known issues say. */
-    @Test
-    void aTimeoutsVerdictComesInTime() {
-        assertThat(Seeds.run(Simulation::runTimed, 20823, 1).failures().toString())
-                .contains("has had no verdict");
-    }
-
     @Test
     void soDoThoseAtKeyedBuffersAndPatienceAddsOneWait() {
         assertThat(Seeds.run(Simulation::runPatient, FIRST, SEEDS / 200).failures())
