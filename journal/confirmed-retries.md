@@ -62,7 +62,8 @@ Before it confirms a job, a keeper waits for a word from the program, which may 
 ## What remains
 
 - Without a sure way, a retry counts if it waits in a buffer for its whole lease, or if its report is that late on a link that has not failed. Telling those from a drop needs each channel to report what it drops.
-- Beside confirming takes, a plain take's retry is free if a fault loses its report, or it is taken after its lease.
+- Beside confirming takes, a plain take's retry is free if a fault loses its report. One that it gets after the lease makes the next untold retry count.
+  Without that, keyed seed 1301 gave a job to plain takes for ever.
 - A frozen worker's takes now get jobs until the keepalive ends its connection, after 20 s. That was half a lease. With 200 takes, one job in 100 missed the old wait of three leases.
 - A retry that a confirming take and a plain one both get, as copies, is free.
 - A worker that confirms nothing, and always crashes, gets its job for ever.

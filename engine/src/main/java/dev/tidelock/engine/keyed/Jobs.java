@@ -108,6 +108,10 @@ final class Jobs implements Kind {
         /** The {@link WorkTrail#doubts} when it was offered. Those of an earlier leader are not known. */
         long doubts = -1;
 
+        /** Once a retry has gone free for want of a report: who has got one after its lease. It stands for the next such retry. */
+        @Nullable
+        Standing lateWord;
+
         Job(long id, Line line) {
             this.id = id;
             this.line = line;
@@ -224,8 +228,13 @@ final class Jobs implements Kind {
     @Override
     public void noteTake(JobResult.@Nullable Ticket retry, boolean confirms) {
         hasConfirmingTakes |= confirms;
-        Job job = retry == null ? null : holderOf(retry);
-        if (job != null && job.standing.after(confirms) != job.standing) {
+        Job job = retry == null ? null : unfinished.get(retry.job());
+        if (retry == null || job == null) {
+            return;
+        }
+        if (holderOf(retry) == null) {
+            job.lateWord = job.lateWord == null ? null : job.lateWord.after(confirms);
+        } else if (job.standing.after(confirms) != job.standing) {
             job.standing = job.standing.after(confirms);
             if (job.state == State.LEASED) {
                 reported.add(job);
@@ -769,8 +778,14 @@ final class Jobs implements Kind {
     /** Returns false while what is to leave is on disk. */
     private boolean expire(Job job) {
         boolean mayGoUntold = table.store.hasConfirmingTakes() && (trail.hasSureWay() || job.doubts != trail.doubts());
-        if (job.standing.counts(mayGoUntold)) {
-            return fail(job, EXPIRED, 0, maySpareRetries);
+        boolean untold = job.standing == Standing.UNCLAIMED;
+        boolean counts = job.standing.counts(mayGoUntold) || (untold && job.lateWord == Standing.DELIVERED);
+        if (counts && !fail(job, EXPIRED, 0, maySpareRetries)) {
+            return false;
+        }
+        job.lateWord = untold && !counts ? Standing.UNCLAIMED : null;
+        if (counts) {
+            return true;
         }
         table.part.context.count(Counter.UNCOUNTED_RETRIES);
         job.attempts--;

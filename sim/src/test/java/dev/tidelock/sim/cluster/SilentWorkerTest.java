@@ -165,6 +165,20 @@ class SilentWorkerTest {
         assertThat(failures(cluster)).isEmpty();
     }
 
+    @Test
+    void unlessAnotherKindOfTakeGetsItLate() {
+        Lockstep cluster = new Way("fifo1(w, work)", "work=0").deploy();
+        confirming(cluster, "idle");
+        Service slow = cluster.open("work");
+        putJob(cluster, 0);
+        for (int take = 0; take < 6; take++) {
+            cluster.run(1500);
+            slow.take();
+        }
+
+        assertThat(failures(cluster)).hasSize(1);
+    }
+
     static Stream<Way> droppingWays() {
         String filter = "filter<\"value.job != 1\">";
         return Stream.of(
