@@ -199,9 +199,9 @@ class WaitingTest {
         assertThat(Duration.ofNanos(System.nanoTime() - wokenNanos)).isGreaterThanOrEqualTo(LEASE);
     }
 
-    private Process startReader(String... options) throws IOException, InterruptedException {
-        String[] words = {"take", "tap/out", "--client", client};
-        Process reader = cluster.cli().launch(ObjectArrays.concat(words, options, String.class));
+    private Process startReader(Object... options) throws IOException, InterruptedException {
+        Object[] words = {"take", "tap/out", "--client", client};
+        Process reader = cluster.cli().launch(ObjectArrays.concat(words, options, Object.class));
         try {
             awaitSaved("out");
             return reader;
