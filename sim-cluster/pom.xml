@@ -40,7 +40,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Eight seeds at once, so that the tests which run beside them keep their cores. -->
-          <argLine>--sun-misc-unsafe-memory-access=allow -Djava.util.concurrent.ForkJoinPool.common.parallelism=7 @jvm.options -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
+          <argLine>--sun-misc-unsafe-memory-access=allow -Djava.util.concurrent.ForkJoinPool.common.parallelism=7 @jvm.options -Dorg.slf4j.simpleLogger.log.dev.tidelock=off</argLine>
         </configuration>
       </plugin>
     </plugins>

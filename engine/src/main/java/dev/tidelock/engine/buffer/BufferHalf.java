@@ -232,6 +232,7 @@ abstract sealed class BufferHalf {
             long mostSent =
                     unsentFrom == Effect.Credit.UNMARKED ? end.store.items().end() : unsentFrom;
             long received = Math.max(end.store.items().start(), Math.min(claimed, mostSent));
+            boolean wasInStep = !outOfStep;
             outOfStep = (claimed > received && !mayRenumber) || (claimed < received && !credit.getRewinds());
             mayRenumber = false;
             compared = true;
@@ -240,6 +241,9 @@ abstract sealed class BufferHalf {
                 var _ = cancelCredit();
                 if (claimed > received) {
                     end.region.part.revisions.noteRollback(credit.getYourRecovery(), allowRenumbering);
+                } else if (wasInStep) {
+                    // A reading half that was made afresh has missed the greeting, and cannot tell that it is behind.
+                    speak();
                 }
                 return;
             }

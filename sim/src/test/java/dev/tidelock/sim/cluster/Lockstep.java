@@ -227,6 +227,21 @@ final class Lockstep {
         run(50);
     }
 
+    /** Puts an empty part in place of the shard's own. Another connector keeps its links up meanwhile. */
+    void installAfresh(int shard) {
+        Part part = plan.parts().stream()
+                .filter(each -> each.shard() == shard)
+                .findFirst()
+                .orElseThrow();
+        var other =
+                new Part("other", part.deployment() + 1, shard, part.fragments(), part.buffers(), part.savingPorts());
+        host(shard).engine.admin().install(other, List.of(), () -> {});
+        run(100);
+        host(shard).engine.admin().remove(part.deployment(), () -> {});
+        run(100);
+        host(shard).engine.admin().install(part, List.of(), () -> {});
+    }
+
     static Map<String, Integer> parse(String placement) {
         Map<String, Integer> shards = new TreeMap<>();
         if (!placement.isEmpty()) {

@@ -139,6 +139,19 @@ class SplitBufferTest {
     }
 
     @Test
+    void aReadingHalfThatIsMadeAfreshOnALinkThatIsUpGetsTheLaterItems() {
+        put("forgotten", 1, 1);
+        var operator = new Operator(cluster, 1);
+
+        cluster.installAfresh(1);
+        cluster.run(500);
+        operator.accept();
+
+        put("later", 2, 4);
+        assertTaken(2, 4);
+    }
+
+    @Test
     void itAcknowledgesNoPutOnceItHasHeardThatTheReadingHalfIsLost() throws IOException {
         put("before", 1, 1);
         cluster.host(1).paused = true;

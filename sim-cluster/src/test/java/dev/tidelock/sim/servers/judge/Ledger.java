@@ -118,7 +118,7 @@ public final class Ledger {
         long told = drops.stream()
                 .mapToLong(drop -> drop.count() == null ? 0 : drop.count())
                 .sum();
-        long missing = dropped.size() + bad.size();
+        int missing = dropped.size() + bad.size();
         require(
                 missing == told || (missing > told && drops.stream().anyMatch(drop -> drop.count() == null)),
                 "the counts of dropped items are untrue: %s lacks %s and the letters %s, but %s"

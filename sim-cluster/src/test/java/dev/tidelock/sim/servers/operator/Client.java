@@ -24,9 +24,11 @@ import dev.tidelock.sim.servers.world.Machine;
 import dev.tidelock.sim.servers.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A client of one port, with one operation at a time. It sends each to any server, as over HTTP, until it has the outcome. */
@@ -211,10 +213,12 @@ final class Client {
         var room = new AnswerClaim(MemoryPlan.ofServer().answers, new Outlet(), () -> true, () -> {});
         var requester = new Requester(server.thread(), room);
         try {
-            CompletableFuture<Response> response = CompletableFuture.supplyAsync(
-                            () -> server.forwarder().carry(request, AccessGrant.OPEN, timeout, requester),
+            var carried = new AtomicReference<CompletableFuture<Response>>();
+            CompletableFuture.runAsync(
+                            () -> carried.set(server.forwarder().carry(request, AccessGrant.OPEN, timeout, requester)),
                             server.thread())
                     .join();
+            CompletableFuture<Response> response = Objects.requireNonNull(carried.get());
             if (!Waiting.done(response, connected)) {
                 server.thread().execute(() -> response.cancel(false));
                 throw Waiting.unavailable("the client has closed its connection");

@@ -196,9 +196,10 @@ public final class Story {
         List<Integer> shards =
                 status.shards().stream().map(Status.ShardStatus::id).toList();
         long beganNanos = world.clock.nanos();
-        for (List<String> left;
-                !(left = Leftovers.in(stage.cluster, shards)).isEmpty();
-                world.sleep(500 * MILLISECOND)) {
+        for (List<String> left = Leftovers.in(stage.cluster, shards);
+                !left.isEmpty();
+                left = Leftovers.in(stage.cluster, shards)) {
+            world.sleep(500 * MILLISECOND);
             require(world.clock.nanos() - beganNanos < SWEEP_PATIENCE_NANOS, "a part or a chunk is orphaned: " + left);
         }
     }

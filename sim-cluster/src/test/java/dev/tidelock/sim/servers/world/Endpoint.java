@@ -35,6 +35,7 @@ final class Endpoint implements Transport, Loop {
     private static final long HANG_UP_AFTER_NANOS = 1200 * MILLISECOND;
     private static final long DIAL_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
+    @SuppressWarnings("ArrayRecordComponent") // Handlers take arrays, and frames are never compared.
     private record Frame(int channel, byte[] bytes) {}
 
     final List<LongConsumer> tickListeners = new ArrayList<>();

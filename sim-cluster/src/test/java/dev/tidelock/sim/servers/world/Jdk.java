@@ -18,7 +18,7 @@ final class Jdk {
 
     static {
         try {
-            if (new Object().hashCode() != new Object().hashCode()) {
+            if (new Object().hashCode() != 1) {
                 throw new IllegalStateException("start the JVM with @sim-cluster/jvm.options");
             }
             Class<?> type = Class.forName("java.lang.VirtualThread");

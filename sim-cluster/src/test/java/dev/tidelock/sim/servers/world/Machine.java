@@ -21,11 +21,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -47,7 +46,7 @@ public final class Machine {
     private final World world;
     private final Cluster cluster;
     private final Memory memory = new Memory();
-    private final Set<CompletableFuture<?>> connections = new LinkedHashSet<>();
+    private final Map<Object, CompletableFuture<?>> connections = new LinkedHashMap<>();
     private Program program;
     private @Nullable Endpoint endpoint;
     private @Nullable Serving serving;
@@ -146,7 +145,8 @@ public final class Machine {
         program.kill();
         serving = null;
         endpoint = null;
-        List.copyOf(connections).forEach(call -> call.completeExceptionally(Waiting.unavailable(id + " has gone")));
+        List.copyOf(connections.values())
+                .forEach(call -> call.completeExceptionally(Waiting.unavailable(id + " has gone")));
     }
 
     /** As SIGTERM does. It returns when the process has ended. */
@@ -204,8 +204,9 @@ public final class Machine {
 
     private <T> CompletableFuture<T> connect() {
         var result = new CompletableFuture<T>();
-        connections.add(result);
-        var _ = result.whenComplete((_, _) -> connections.remove(result));
+        Object key = new Object();
+        connections.put(key, result);
+        var _ = result.whenComplete((_, _) -> connections.remove(key));
         return result;
     }
 
