@@ -38,11 +38,15 @@ class HalfChanged(Cluster):
         return self.index(self.call("status", {}).check().body["catalog"]["leader"])
 
     def restart_on(self, release: Path, servers: list[int]) -> None:
-        library.TIDELOCK = release
         for server in servers:
             self.stop(server)
-            self.up().check()
-            require(until(lambda: self.cli("status", "--check").code == 0, 120), "a server did not rejoin")
+            self.start_on(release)
+
+    def start_on(self, release: Path) -> None:
+        """Starts those that are down. The `up` of 0.5.0 does that too, but then cannot read a later status."""
+        library.TIDELOCK = release
+        self.up()
+        require(until(lambda: self.cli("status", "--check").code == 0, 120), "a server did not rejoin")
 
     def prepare(self, near: int, far: int, dropping: bool = False) -> None:
         """Fills the queues. With `dropping`, a third loses its subscriber, and drops what has yet to pass that."""

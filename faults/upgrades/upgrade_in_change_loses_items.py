@@ -7,8 +7,7 @@ server of this release begins them, is killed, and is taken back to 0.5.0. --way
 0.5.0, are killed at once, and start on this release. `--control` keeps to the old one.
 """
 
-from harness import cluster as library
-from harness.cluster import Verdict, options, require, run, say
+from harness.cluster import Verdict, options, require, run, say, until
 from harness.half_changed import HalfChanged
 
 
@@ -29,9 +28,8 @@ def case() -> Verdict:
         for server in range(c.size) if args.way == "folders" else [leader]:
             c.fail("kill", server)
         require(set(c.stages().values()) == {"REPLACING"}, c.stages())
-        require(library.until(lambda: c.dead() == (c.size if args.way == "folders" else 1), 60), "a server lives on")
-        library.TIDELOCK = c.old if args.way == "rollback" else new
-        c.up().check()
+        require(until(lambda: c.dead() == (c.size if args.way == "folders" else 1), 60), "a server lives on")
+        c.start_on(c.old if args.way == "rollback" else new)
         return c.verdict(c)
 
 

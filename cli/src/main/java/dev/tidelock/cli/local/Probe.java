@@ -2,7 +2,8 @@ package dev.tidelock.cli.local;
 
 import dev.tidelock.cli.proxy.FaultProxy;
 import dev.tidelock.cluster.api.Status;
-import dev.tidelock.model.Json;
+import com.google.protobuf.ByteString;
+import dev.tidelock.cluster.rpc.Codec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -26,9 +27,10 @@ final class Probe {
                 .isPresent();
     }
 
-    static Optional<Status.Reply> status(String baseUrl) throws IOException {
+    static Optional<Status.Reply> status(String baseUrl) {
         Optional<byte[]> body = request(baseUrl + "/v1/status", true);
-        return body.isEmpty() ? Optional.empty() : Optional.of(Json.MAPPER.readValue(body.get(), Status.Reply.class));
+        // Some servers may be of a later release, whose status has more fields.
+        return body.map(json -> Codec.read(ByteString.copyFrom(json), Status.Reply.class));
     }
 
     private static Optional<byte[]> request(String url, boolean post) {
