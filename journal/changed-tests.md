@@ -378,3 +378,19 @@ A model that wrote none of these read them. One more, a larger `change_of_sleepi
 | cases.txt | No row went from `fixed` to `open` or `manual`. New `open` rows are new variants. Only the two rows above were replaced. |
 | `test_endings.py` | Same assertions. The stand-in now says that it withdraws, and a new test covers one that does not. |
 | `FormerNamesTest`, `MemoryTest`, `UpkeepTest`, `InnerStepsTest`, `BacklogCopyTest`, `JudgeTest`, `RepairPlanTest`, `DemotionTest`, `AgreementTest`, `StubShard`, `Operator`, `Samples` | Shared set-up or new signatures. All old cases and limits stay. |
+
+## In 0.6.0: health, tokens, founding and set-aside copies
+
+A model that wrote none of these read them.
+
+| Change | Verdict |
+|---|---|
+| `WhyCausesTest` (b7c3c842) | As strict, with `TenantsTest`. The cluster now names the client, and the server hides it, which that test checks through HTTP. |
+| `LoneSeedTest`, founding (e825896b) | Stricter. Two new servers call on the emptied seed, where one did, and a deploy must fail. The deleted expected failure is now impossible. |
+| `LoneSeedTest`, the second cluster; `RestoreTargetTest`, `FactsTest` (bbbf325d) | Deleted with the code that stopped a rival cluster. With a seed that names others, none can arise. A server with no `--seeds` still founds afresh, but a run showed that no other can join it. |
+| `emptied_seed_founds_again` | As strict for the promise: the verdict is unchanged, and the deploy may be refused. Only `--old`, which CI does not run, founds from one seed. |
+| `stranger_stops_restored_catalog` | The same steps and verdict, with three seeds. It can no longer fail for its first cause, whose code is gone. |
+| `DeadLeaverTest` (bf9d4640) | They test a limit now: the wait is asserted, and so is its end. |
+| `given_up_site_serves_again --alone` (d1d53680) | As strict for the new promise. The check must fail and name the queue for all three copies, also after a restart, until `dismiss`. It does not require that a put was acknowledged. |
+| `two_disks_roll_back_unnoticed` (f820891d) | It tests a limit now, exactly. The control and `--witnessed` are stricter, since a stopped shard no longer passes. |
+| `RepairPlanTest` (f820891d) | An expected failure became the stated behaviour, and `SetAsideCopiesTest` has the report. |

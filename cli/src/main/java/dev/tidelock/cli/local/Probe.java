@@ -1,8 +1,8 @@
 package dev.tidelock.cli.local;
 
+import com.google.protobuf.ByteString;
 import dev.tidelock.cli.proxy.FaultProxy;
 import dev.tidelock.cluster.api.Status;
-import com.google.protobuf.ByteString;
 import dev.tidelock.cluster.rpc.Codec;
 import java.io.IOException;
 import java.io.InputStream;
