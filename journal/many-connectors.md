@@ -25,16 +25,18 @@ in the catalog, in each server's steward, in the engines and in monitoring. The 
 
 ## What each step gained
 
-These are single runs of `benchmarks/connectors` on four cores of a busy machine, which the three servers and the caller shared. Each row has the ones above it.
+These are single runs of `benchmarks/connectors` on four cores of a busy machine, which the three servers and the caller shared. Each row has the ones above it. Release 0.5.0 made 62 a second at 10,000, with 16 callers in place of 64.
 
 | Step | Deploys a second at 10,000; 20,000; 100,000 | Servers' ms for each, at the same sizes |
 |---|---|---|
+| The catalog's totals and indexes | 119; 64; not run | 31.2; 59.7 |
 | The engine's upkeep, samples and pages | 308; 189; not run | 10.2; 18.0 |
 | `HeldParts`, saved deltas, and no review of accounts | 224 (cold); 361; 361 | 15.8 (cold); 8.4; 7.8 |
 
 On 32 idle cores, that build made only 571 a second, falling from 758 to about 520, at 14 ms each. It was not short of processor time. Each deploy took the writer's monitor ten times,
 and 64 virtual threads handed it to each other. Now one thread decides all the edits that have gathered, and a row whose place has not changed is not indexed again. These two went in together,
-and gave a steady 1,230 a second, at 9 ms.
+and gave a steady 1,230 a second, at 9 ms. The manual has [the final figures](../docs/performance.md#many-connectors). With `--cut`, one run of 30,000 made 1,093 a second.
+None of this changed how long Quaymark takes to deploy on 60 servers, which on an idle machine was 7 to 9 s already.
 
 ## Options that lost
 
@@ -48,7 +50,7 @@ and gave a steady 1,230 a second, at 9 ms.
 
 ## Wrong guesses
 
-- The catalog seemed to be the whole problem. With it indexed, the largest item in the profile was `Budget`: each deploy moves every shard's share of the heap by a few kilobytes, and each such move
+- The catalog seemed to be the whole problem. With it indexed, deploys still fell from 164 a second to 64. With the engine's walks gone too, the largest item in the profile was `Budget`: each deploy moves every shard's share of the heap by a few kilobytes, and each such move
   reviewed every part's account.
 - Heartbeats were suspected of carrying a delta for each version. They are paced already. The deltas come from the refresh that follows each change.
 

@@ -79,8 +79,8 @@ public final class CatalogWriter {
     /** {@code check} is given the catalog before and after the edit. */
     private void write(Consumer<Edit> decide, BiConsumer<Catalog, Catalog> check) {
         try {
-            CompletableFuture.supplyAsync(() -> takeTurn(decide, check), turns)
-                    .thenCompose(saved -> saved)
+            CompletableFuture.completedFuture(decide)
+                    .thenComposeAsync(decision -> takeTurn(decision, check), turns)
                     .get();
         } catch (InterruptedException e) {
             throw Waiting.interrupted();
