@@ -394,3 +394,18 @@ A model that wrote none of these read them.
 | `given_up_site_serves_again --alone` (d1d53680) | As strict for the new promise. The check must fail and name the queue for all three copies, also after a restart, until `dismiss`. It does not require that a put was acknowledged. |
 | `two_disks_roll_back_unnoticed` (f820891d) | It tests a limit now, exactly. The control and `--witnessed` are stricter, since a stopped shard no longer passes. |
 | `RepairPlanTest` (f820891d) | An expected failure became the stated behaviour, and `SetAsideCopiesTest` has the report. |
+
+## Confirmed retries, for 0.6.0
+
+A model that wrote none of these read them, and tried the fixes on real servers.
+
+| Change | Verdict |
+|---|---|
+| `SilentWorkerTest` (c1202d18) | As strict for the new promise, and wider. It asserts each attempt's number on nine ways, where three old cases were expected to fail. The old cases about which takes are ended have no counterpart, since none is. |
+| `SentAwayTest.aWorkerThatIsAwayGetsNoJobAfterHalfALease`, deleted | Its replacement checks the promise that the timer served: the job keeps its tries. That a worker which is away gets no jobs is no longer promised. |
+| `silent_http_worker_uses_up_tries` (15a1ce88) | As strict in its verdict, and `--plain` adds the other half. Its transformer strips the ticket, so each way passes by the rule for an item without one. Only `SilentWorkerTest` has the ports' reports. |
+| `silent_worker_uses_up_tries` | **Weaker in time, with reason.** It waits 26 s from the freeze, where it waited about 22 s, since a frozen worker's takes now last until the keepalive. No job may fail, as before. |
+| `workers_through_relays` | As strict for the new promise. It trusts the ticket's bit to tell a lapsed retry, and takes any ticket of the highest attempt as the last. So it would miss a stale ticket of that attempt being honoured. |
+| `KeyedTest`, leases; the console's count of a join | Stricter; as strict. |
+| The simulator drains keyed buffers with plain takes only | Needed, since a confirming take may get a job for ever. At first its loop had no bound, and 2 of 600 keyed seeds never ended. |
+| `verify` is undecided where the order of one attempt's tickets is not known | Weaker only for histories with confirming takes. The floors on decided histories stay. |
