@@ -150,7 +150,8 @@ class ChangeUnderFaultsTest {
             int shard = cluster.shardOf("queue", "out").id();
             CompletableFuture<Void> deaf = new CompletableFuture<>();
             long deployment = parts(cluster, shard).getFirst().deployment();
-            leader(cluster, shard).submit(0, engine -> engine.admin().discard(deployment, () -> deaf.complete(null)));
+            leader(cluster, shard)
+                    .submit(0, engine -> engine.admin().conclude(deployment, List.of(), () -> deaf.complete(null)));
             assertThat(deaf).succeedsWithin(TestCluster.PATIENCE);
             assertThat(in.put(2)).isEqualTo(TestClient.COMPLETED);
 

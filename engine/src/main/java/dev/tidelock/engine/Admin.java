@@ -104,9 +104,6 @@ public interface Admin {
      */
     void conclude(long deployment, List<ByteString> decisions, Runnable saved);
 
-    /** Ends a part, and keeps its clients' outcomes.  */
-    void discard(long deployment, Runnable saved);
-
     /**
      * Lets go of a drained part that will not run again, apart from its clients' outcomes and marks. No request waits on, and
      * the values that it keeps no longer count towards the shard's limit.

@@ -474,11 +474,6 @@ final class Parts implements Admin, Links.Listener, Moves.Residents {
     }
 
     @Override
-    public void discard(long deployment, Runnable saved) {
-        change(deployment, saved, part -> part.enter(Stage.DISCARDED));
-    }
-
-    @Override
     public void retire(long deployment, Runnable saved) {
         change(deployment, saved, part -> {
             Part definition = part.store.part();

@@ -189,7 +189,7 @@ public final class Copy implements LocalCopy, ChunkHolder {
     }
 
     /** Whether it leads, and may not serve until the catalog's servers have confirmed its parts. */
-    public boolean awaitsCatalog() {
+    boolean awaitsCatalog() {
         return terms.awaitsCatalog();
     }
 

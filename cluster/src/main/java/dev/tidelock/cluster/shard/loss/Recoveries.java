@@ -67,7 +67,7 @@ public final class Recoveries {
     }
 
     /** The connector of a logged stop that no recovery has ended. */
-    public static Optional<String> stoppedFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
+    static Optional<String> stoppedFor(int shard, ShardMachine.Holdings holdings, Catalog catalog) {
         return holdings.facts().stoppedDespite(latest(shard, holdings, catalog));
     }
 

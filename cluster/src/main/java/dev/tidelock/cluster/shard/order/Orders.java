@@ -139,7 +139,6 @@ public final class Orders {
             new Method<>("remains", Conclusion.class, Exports.Stocks.class);
     public static final Method<Conclusion, Boolean> CONCLUDE =
             new Method<>("conclude", Conclusion.class, Boolean.class);
-    public static final Method<Target, Boolean> DISCARD = new Method<>("discard", Target.class, Boolean.class);
     public static final Method<Target, Boolean> REMOVE = new Method<>("remove", Target.class, Boolean.class);
 
     /** Answers within a few seconds how many of a part's chunks a majority of the shard's copies has yet to save, and its sources may have. */
@@ -204,9 +203,6 @@ public final class Orders {
                         order.target(),
                         (admin, done) -> admin.listSavingPorts(
                                 order.target().deployment(), order.ports(), () -> done.complete(true))));
-        calls.serve(
-                DISCARD,
-                target -> obey(target, (admin, done) -> admin.discard(target.deployment(), () -> done.complete(true))));
         calls.serve(
                 REMOVE,
                 target -> obey(target, (admin, done) -> admin.remove(target.deployment(), () -> done.complete(true))));

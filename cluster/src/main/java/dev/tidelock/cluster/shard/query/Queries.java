@@ -166,7 +166,7 @@ public final class Queries {
     public static final Method<PartOf, PartPorts> PORTS = new Method<>("part-ports", PartOf.class, PartPorts.class);
     public static final Method<PartOf, Streams> STREAMS = new Method<>("streams", PartOf.class, Streams.class);
     public static final Method<ItemsOf, Items> ITEMS = new Method<>("items", ItemsOf.class, Items.class);
-    public static final Method<Letters.From, Letters.Run> LETTERS =
+    static final Method<Letters.From, Letters.Run> LETTERS =
             new Method<>("letters", Letters.From.class, Letters.Run.class);
     public static final Method<WhyOf, Explanation> WHY = new Method<>("why", WhyOf.class, Explanation.class);
 

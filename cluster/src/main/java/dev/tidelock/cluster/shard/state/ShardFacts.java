@@ -130,7 +130,7 @@ public final class ShardFacts {
     }
 
     /** By this release. */
-    public boolean isHalted(PartId part) {
+    boolean isHalted(PartId part) {
         return halts.getOrDefault(new Halted(part.connector(), part.deployment(), Release.VERSION), 0L)
                 > lastOrder(part.connector());
     }
