@@ -409,3 +409,17 @@ A model that wrote none of these read them, and tried the fixes on real servers.
 | `KeyedTest`, leases; the console's count of a join | Stricter; as strict. |
 | The simulator drains keyed buffers with plain takes only | Needed, since a confirming take may get a job for ever. At first its loop had no bound, and 2 of 600 keyed seeds never ended. |
 | `verify` is undecided where the order of one attempt's tickets is not known | Weaker only for histories with confirming takes. The floors on decided histories stay. |
+
+## The logged heirs of 0.6.0
+
+A model that wrote none of these changes read them. No promise had changed.
+
+| Test | Verdict |
+|---|---|
+| `ConversionTest`, a half-installed change that cannot be finished | As strict: the same words, in a `Stranded` row for an exception. |
+| `StraysTest`, `RestoreTest`, `BacklogCopyTest`, `AdminAnswersTest` | As strict: the same rows, built from typed states. |
+| `OverridesTest`, now `FlagsTest` | Its five tests are unchanged, and it has more. |
+| `kept_items_skip_named_buffer` | Stricter than the tester's script: a refusal no longer passes. |
+
+It also made 49 random changes to rows of fifos on three real servers, with subscribers coming and going, and random placement, `--keep` and `--drop`. In 13 it killed the catalog's leader.
+The last reader got every item that was not dropped, once and in order, and no refusal changed an item.

@@ -7,5 +7,6 @@
 **Cause.** Each call checked its caller, but only two cut down their answers, each in its own way.
 
 **Fix.** `Visibility` [builds each such answer anew](../credentials.md#what-a-token-sees) from what the grants cover.
+A later try found one more way: a put that was refused beside a stored item got the expression's error, which for `b[a]` is that item. A refusal is an outcome, and the same for every token, so it now leaves such a cause out.
 
 **Tests.** `TenantsTest`, which walks every admin method, `VisibilityTest` and `faults/security/tenant_sees_other_tenants.py`.

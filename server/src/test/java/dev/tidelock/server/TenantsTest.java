@@ -91,6 +91,22 @@ class TenantsTest {
     }
 
     @Test
+    void aRefusedPutIsNotShownTheStoredItemThatItMet() throws InterruptedException {
+        secured.cluster.deploy(
+                "lookup",
+                "import reo.fifo; import reo.binop; lookup(in, keys, out) { fifo<4>(keys, x) binop<\"b[a]\">(x, in, out) }");
+        operator.post("put", "{'port': 'lookup/keys', 'client': 'c', 'seq': 1, 'value': 'secret'}");
+        var _ = operator.postLater("take", "{'port': 'lookup/out', 'client': 'c', 'seq': 1, 'timeoutMs': 600000}");
+        Http writer = as(new Grants(List.of("w"), List.of("lookup/in"), NONE, NONE));
+
+        Answer put = writer.post("put", "{'port': 'lookup/in', 'client': 'w', 'seq': 1, 'value': {'x': 1}}");
+
+        assertThat(put.field("reason")).contains("`b[a]` failed").doesNotContain("secret");
+        assertThat(writer.post("why", "{'port': 'lookup/in'}").body()).doesNotContain("secret");
+        await(() -> operator.post("why", "{'port': 'lookup/in'}"), "failed: secret");
+    }
+
+    @Test
     void metricsNameOnlyTheConnectorsThatATokenMonitorsOrAdministers() {
         Http scraper = as(new Grants(NONE, NONE, NONE, NONE, List.of("*")));
 

@@ -124,10 +124,12 @@ final class Effects {
             return moveToDeadLetters(flow, failure.origin(), failure.fault(), step);
         }
         remove(flow, failure.origin(), step);
-        step.refuse(failure.fault().error()
-                + (failure.suspects().isEmpty()
-                        ? ""
-                        : "; the fault may also lie in what it met in " + circuit.names(failure.suspects())));
+        // The writer may have no right to see the stored items, and `why` gives the connector's admin the whole error.
+        step.refuse(
+                failure.suspects().isEmpty()
+                        ? failure.fault().error()
+                        : failure.fault().errorWithoutItems() + "; the fault may also lie in what it met in "
+                                + circuit.names(failure.suspects()));
         return true;
     }
 

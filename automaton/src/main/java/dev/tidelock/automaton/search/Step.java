@@ -16,7 +16,17 @@ public final class Step {
     public static final int MOST_BYTES = 64 << 20;
 
     /** The source of an expression, and how it failed. */
-    public record Fault(String expression, String error) {}
+    public record Fault(String expression, String error) {
+        private static final String FAILED = "` failed";
+
+        /** The error, but for a cause that may quote an item. One about types quotes none. */
+        String errorWithoutItems() {
+            int end = error.indexOf(FAILED + ": ");
+            return end < 0 || error.startsWith(FAILED + ": No matching overload", end)
+                    ? error
+                    : error.substring(0, end + FAILED.length());
+        }
+    }
 
     /** A step that failed on the items of these buffers and cells, though none is shown to be at fault. So they all stay. */
     public record Blockage(List<Integer> ends, boolean refusedPut, Fault fault) {}
